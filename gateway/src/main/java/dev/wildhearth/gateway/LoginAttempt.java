@@ -136,9 +136,10 @@ final class LoginAttempt {
                 || chosen.getEpoch() != loggedIn.epoch()
                 || chosen.getClientId() != hello.getClientId()
                 || chosen.getLastSequenceNumber() < lastSequenceNumber) {
-            onRefused.accept(RefusalException.createUnavailable(
-                    "an operator has chosen a branch of the player's record: branch_position="
-                            + checkedBranchPosition));
+            String reason = branchPosition == history.branchPosition()
+                    ? "an operator has chosen a branch of the player's record: branch_position="
+                    : "an operator has accepted a rollback of the log: rollback_position=";
+            onRefused.accept(RefusalException.createUnavailable(reason + branchPosition));
         }
     }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.LogHead;
@@ -13,6 +15,7 @@ import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.commitlog.RollbackAcceptance;
 import dev.wildhearth.game.Materials;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNetwork;
@@ -366,6 +369,32 @@ class LogRollbackTest {
             stores.getFirst().ensureRunning();
 
             assertThatThrownBy(() -> cluster.runMillis(10_000)).hasMessageContaining("reassigned_position=");
+        }
+    }
+
+    @Test
+    void namesAcceptedRollbackAsReasonOfDisconnect() throws IOException {
+        try (var cluster = new TestCluster()) {
+            List<String> reasons = new ArrayList<>();
+            PlayerClient player = cluster.startClient(1, ClientSettings.DEFAULTS, new ClientListener() {
+                @Override
+                public void onFrame(ServerFrame frame, int frameBytes) {
+                    if (frame.hasDisconnect()) {
+                        reasons.add(frame.getDisconnect().getMessage());
+                    }
+                }
+            });
+            cluster.runMillis(10_000);
+            var disks = new DiskDamage(cluster.servers);
+            cluster.saveEdit(player, grantStone(player, 1));
+            for (Role role : List.of(Role.COMMITLOG, Role.CHUNKSTORE)) {
+                cluster.servers.getNodes(role).forEach(node -> rollBackWithWitness(disks, node));
+            }
+
+            acceptRollback(cluster, false);
+            cluster.waitUntil(() -> !reasons.isEmpty());
+
+            assertThat(reasons.getFirst()).contains("accepted a rollback");
         }
     }
 
