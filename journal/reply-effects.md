@@ -54,7 +54,7 @@ The held variant delayed the deltas of an edit on several chunks until every sto
 simulator that wait was 0.2 to 1.1 ms, but no frame there had half an edit without it either, so it showed no gain. On the cluster it
 cost no frames, and its effect on half edits was not measured. It needs a second ordering layer over snapshots, watermarks and
 offers, waits for the slowest of all stores, and its timeout gives up under the faults in which halves were visible for up to 610 ms. It is not kept.
-So an edit is whole if it comes by a reply or from one store, and otherwise can span two frames.
+So the blocks of an edit are whole if it comes by a reply or from one store, and otherwise can span two frames. [Items](bug-client-46.md) wait for the stores.
 
 ## Tests
 

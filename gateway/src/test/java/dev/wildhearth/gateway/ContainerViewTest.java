@@ -98,6 +98,29 @@ class ContainerViewTest {
         }
     }
 
+    @Test
+    void delaysInventoryByOneFlushForUnavailableContainer() {
+        setOwner(SPAWN, ContainerSpec.NO_OWNER);
+        openContainer(SPAWN);
+        fixture.viewSources.get(0).maxChunkPosition = fixture.log.getPosition();
+
+        setInventoryCount(1);
+        fixture.runMillis(100);
+        assertThat(client.received.getPlayerUpdatesCount()).isEqualTo(1);
+        fixture.runMillis(40);
+        assertThat(client.received.getPlayerUpdatesCount()).isEqualTo(2);
+
+        setInventoryCount(2);
+        fixture.runMillis(80);
+        assertThat(client.received.getPlayerUpdatesCount()).isEqualTo(3);
+    }
+
+    private void setInventoryCount(int itemCount) {
+        fixture.log.commit(
+                ResourceId.ofPlayer(1),
+                new Mutation.SetSlot(PlayerRecord.INVENTORY_KEY, 0, ItemStack.of(7, itemCount)));
+    }
+
     private void assertClosedAfter(Runnable change) {
         setOwner(SPAWN, 1);
         setItemCount(SPAWN, 3);

@@ -63,9 +63,19 @@ final class ChangeReader<T> {
         offsets[changedCount++] = offset;
     }
 
-    /** Writes all unsent changes, or drops them if {@code isCongested}. Returns whether all were written. */
-    boolean drainChanges(FrameBuilder frame, boolean isCongested) {
-        return drainChanges(frame, isCongested, Long.MAX_VALUE);
+    /** Moves all unsent changes of containers or inventories to {@code queue}, or drops them if {@code isCongested}. */
+    void drainChanges(ItemChangeQueue queue, boolean isCongested, long nowNanos) {
+        for (int index = 0; index < changedCount; index++) {
+            ChangeLog<T> log = requireNonNull(changedLogs[index]);
+            boolean isRead = !isCongested
+                    && log.tryReadItemChanges(
+                            offsets[index], change -> queue.addChange(log, frameFieldNumber, change, nowNanos));
+            if (!isRead) {
+                queue.removePart(log);
+            }
+            finishRead(log, isRead);
+        }
+        removeChangedLogs(0, changedCount);
     }
 
     /**
@@ -73,26 +83,26 @@ final class ChangeReader<T> {
      * in their logs. Returns false if a log no longer had the changes.
      */
     boolean writeChanges(FrameBuilder frame, long maxBytes) {
-        return drainChanges(frame, false, maxBytes);
-    }
-
-    private boolean drainChanges(FrameBuilder frame, boolean isCongested, long maxBytes) {
         boolean areAllWritten = true;
         int startBytes = frame.getSizeBytes();
         int index = 0;
         for (; index < changedCount && frame.getSizeBytes() - startBytes < maxBytes; index++) {
             ChangeLog<T> log = requireNonNull(changedLogs[index]);
-            boolean isWritten = !isCongested && log.tryWriteChanges(frame, frameFieldNumber, offsets[index]);
-            log.removeLaggingReader();
-            if (isWritten) {
-                log.addReader(this);
-            } else {
-                areAllWritten = false;
-                onChangesLost.accept(log.getSubject());
-            }
+            boolean isWritten = log.tryWriteChanges(frame, frameFieldNumber, offsets[index]);
+            areAllWritten &= isWritten;
+            finishRead(log, isWritten);
         }
         removeChangedLogs(0, index);
         return areAllWritten;
+    }
+
+    private void finishRead(ChangeLog<T> log, boolean hasAllChanges) {
+        log.removeLaggingReader();
+        if (hasAllChanges) {
+            log.addReader(this);
+        } else {
+            onChangesLost.accept(log.getSubject());
+        }
     }
 
     private void removeChangedLogs(int startIndex, int endIndex) {

@@ -169,6 +169,12 @@ final class ChunkCache {
         return cached != null && cached.hasContainers() ? cached.getChunk() : null;
     }
 
+    /** Returns whether the containers of {@code delta}'s chunk are subscribed, and do not include it yet. */
+    boolean awaitsContainerDelta(ResourceDelta delta) {
+        ChunkEntry entry = entries.get(delta.resourceId().value());
+        return entry != null && entry.needsContainers && entry.getVersion() < delta.version();
+    }
+
     void discardVersions(ResourceId chunkId) {
         ChunkEntry entry = entries.get(chunkId.value());
         entry.discardVersions();

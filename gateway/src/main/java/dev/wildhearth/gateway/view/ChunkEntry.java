@@ -65,6 +65,10 @@ final class ChunkEntry {
         this.chunkId = chunkId;
     }
 
+    long getVersion() {
+        return version;
+    }
+
     long getBlockVersion() {
         return blockVersion;
     }
@@ -146,7 +150,7 @@ final class ChunkEntry {
                 dataFields = dataFields == null ? new ByteWriter() : dataFields;
                 dataFields.writeRaw(field, 0, field.length);
             } else if (containerLogs != null) {
-                publishContainerChange(containerLogs, mutation);
+                publishContainerChange(containerLogs, mutation, delta.cause(), logPosition);
             }
         }
         if (blocks != null) {
@@ -197,7 +201,11 @@ final class ChunkEntry {
         log.appendWithAttachment(header.toByteArray(), changes.build().toByteArray(), attachment, position);
     }
 
-    private void publishContainerChange(Int2ObjectMap<ChangeLog<BlockPosition>> logs, Mutation mutation) {
+    private void publishContainerChange(
+            Int2ObjectMap<ChangeLog<BlockPosition>> logs,
+            Mutation mutation,
+            ResourceDelta.Cause cause,
+            long logPosition) {
         if (mutation instanceof Mutation.SetSlot(int containerKey, int slotIndex, ItemStack stack)) {
             ChangeLog<BlockPosition> log = logs.get(containerKey);
             if (log != null && log.hasReaders()) {
@@ -208,7 +216,7 @@ final class ChunkEntry {
                 ContainerUpdate change = ContainerUpdate.newBuilder()
                         .addSlots(WireValues.toSlot(slotIndex, stack))
                         .build();
-                log.append(header.toByteArray(), change.toByteArray(), position);
+                log.appendItemChange(new ItemChange(header.toByteArray(), change.toByteArray(), logPosition, cause));
             }
         } else if (mutation instanceof Mutation.SetContainer change && logs.containsKey(change.containerKey())) {
             // Readers open the container again, which checks its existence and owner.

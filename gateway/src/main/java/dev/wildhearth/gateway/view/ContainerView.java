@@ -8,6 +8,7 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ResourceId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The containers that one connection has opened. Reach and ownership are checked before any contents are sent. */
 final class ContainerView {
@@ -25,6 +27,7 @@ final class ContainerView {
     private final Predicate<ChunkEntry> mayShow;
     private final ViewAllowance allowance;
     private final ChangeReader<BlockPosition> reader;
+    private final ItemChangeQueue queue;
 
     /** The chunk of every open container. Each key is either in {@code pendingPositions} or in {@code logs}. */
     private final Map<BlockPosition, ChunkEntry> entries = new LinkedHashMap<>();
@@ -43,7 +46,13 @@ final class ContainerView {
     /** A subset of the keys of {@code logs}. */
     private final UnconfirmedParts<BlockPosition> unconfirmedContainers = new UnconfirmedParts<>();
 
-    ContainerView(ChunkCache cache, Predicate<ChunkEntry> mayShow, ViewAllowance allowance, Runnable flushRequester) {
+    ContainerView(
+            ChunkCache cache,
+            Predicate<ChunkEntry> mayShow,
+            ViewAllowance allowance,
+            ItemChangeQueue queue,
+            Runnable flushRequester) {
+        this.queue = queue;
         this.cache = cache;
         this.mayShow = mayShow;
         this.allowance = allowance;
@@ -71,6 +80,14 @@ final class ContainerView {
     /** Makes a flush report each container once it includes {@code minLogPosition}, and so the given edit. */
     void reloadContainers(long minLogPosition, long sequenceNumber) {
         minLogPositions.replaceAll((_, previous) -> Math.max(previous, minLogPosition));
+        for (BlockPosition position : entries.keySet()) {
+            ChangeLog<BlockPosition> log = logs.get(position);
+            // The client assumes that a snapshot which follows the reply includes the edit.
+            if (log != null && queue.hasSnapshot(log)) {
+                stopChanges(position);
+                pendingPositions.add(position);
+            }
+        }
         entries.keySet().stream()
                 .filter(logs::containsKey)
                 .forEach(position -> unconfirmedContainers.addPart(position, sequenceNumber));
@@ -104,11 +121,17 @@ final class ContainerView {
     }
 
     boolean hasPendingContainers() {
-        return !pendingPositions.isEmpty() || !unconfirmedContainers.isEmpty();
+        return !pendingPositions.isEmpty() || !unconfirmedContainers.isEmpty() || queue.getSnapshotBytes() > 0;
     }
 
-    void writeUpdates(FrameBuilder frame, Actor actor, boolean isCongested) {
-        reader.drainChanges(frame, isCongested);
+    /** Returns the chunk of each container whose snapshot is sent or queued. */
+    Stream<ResourceId> streamShownChunks() {
+        return logs.keySet().stream().map(BlockPosition::getChunkId);
+    }
+
+    /** Adds changes and snapshots to the queue, and writes refusals and confirmations. */
+    void writeUpdates(FrameBuilder frame, Actor actor, boolean isCongested, long nowNanos) {
+        reader.drainChanges(queue, isCongested, nowNanos);
         if (isCongested || !hasPendingContainers()) {
             return;
         }
@@ -118,9 +141,13 @@ final class ContainerView {
                 confirmContainer(position, frame);
             }
         }
+        if (queue.getSnapshotBytes() > 0) {
+            // Further snapshots would postpone the queued ones.
+            return;
+        }
         for (BlockPosition position : List.copyOf(pendingPositions)) {
-            if (frame.getSizeBytes() < sizeLimitBytes) {
-                answerOpenRequest(position, actor, frame);
+            if (frame.getSizeBytes() + queue.getSnapshotBytes() < sizeLimitBytes) {
+                answerOpenRequest(position, actor, frame, nowNanos);
             }
         }
     }
@@ -129,10 +156,12 @@ final class ContainerView {
         List.copyOf(entries.keySet()).forEach(this::closeContainer);
     }
 
-    /** All changes of the container must have been written. */
+    /** All changes of the container must have been written or queued. */
     private void confirmContainer(BlockPosition position, FrameBuilder frame) {
         ChunkEntry entry = requireNonNull(entries.get(position));
-        if (!cache.hasReached(entry, requireNonNull(minLogPositions.get(position)))) {
+        long minLogPosition = requireNonNull(minLogPositions.get(position));
+        if (!cache.hasReached(entry, minLogPosition)
+                || queue.hasChangesUpTo(requireNonNull(logs.get(position)), minLogPosition)) {
             return;
         }
         ChunkEffect effect = ChunkEffect.newBuilder()
@@ -148,7 +177,7 @@ final class ContainerView {
         }
     }
 
-    private void answerOpenRequest(BlockPosition position, Actor actor, FrameBuilder frame) {
+    private void answerOpenRequest(BlockPosition position, Actor actor, FrameBuilder frame, long nowNanos) {
         if (!actor.canReach(position)) {
             writeRefusal(position, "the container is out of reach", frame);
             return;
@@ -180,11 +209,16 @@ final class ContainerView {
                     .setStackLimit(container.getSpec().stackLimit())
                     .setSlotCount(container.getSpec().slotCount())
                     .addAllSlots(WireValues.toOccupiedSlots(container));
-            ServerFrame fields =
-                    ServerFrame.newBuilder().addContainerUpdates(snapshot).build();
-            frame.append(fields);
-            allowance.chargeBytes(fields.getSerializedSize());
+            byte[] fields = snapshot.build().toByteArray();
+            allowance.chargeBytes(fields.length);
             ChangeLog<BlockPosition> log = entry.getContainerLog(position);
+            // Another part may already show a later edit, whose change to this container has yet to arrive.
+            long snapshotPosition = Math.max(entry.getPosition(), queue.getHighestPosition());
+            queue.addChange(
+                    log,
+                    ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER,
+                    ItemChange.createSnapshot(fields, snapshotPosition),
+                    nowNanos);
             pendingPositions.remove(position);
             logs.put(position, log);
             reader.subscribe(log);
@@ -202,6 +236,7 @@ final class ContainerView {
         ChangeLog<BlockPosition> log = logs.remove(position);
         if (log != null) {
             reader.unsubscribe(log);
+            queue.removePart(log);
             unconfirmedContainers.removePart(position);
         }
     }

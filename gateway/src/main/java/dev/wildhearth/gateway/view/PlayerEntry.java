@@ -116,7 +116,8 @@ public final class PlayerEntry {
             PlayerRecord player = requireNonNull(playerRecord);
             changes.addAllUnsavedSequenceNumbers(player.listUnsavedNumbersAfter(publishedNumber));
             publishedNumber = player.getLastSequenceNumber();
-            log.append(createHeader().build().toByteArray(), changes.build().toByteArray(), position);
+            log.appendItemChange(new ItemChange(
+                    createHeader().build().toByteArray(), changes.build().toByteArray(), position, delta.cause()));
         }
     }
 

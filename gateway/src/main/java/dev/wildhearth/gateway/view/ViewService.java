@@ -16,6 +16,7 @@ import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
 
 /** The subscriptions, cache and budget that all {@link Viewer}s of a gateway share. */
 public final class ViewService {
+    /** Covers several flush delays. A change whose edit has been evicted waits for the watermarks. */
+    private static final int MAX_COMPLETE_EDIT_COUNT = 4096;
+
     private final ViewSettings settings;
     private final WorldSettings world;
     private final ViewSource source;
@@ -36,6 +40,9 @@ public final class ViewService {
     private final LoginBacklog loginBacklog;
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
+
+    /** The latest edits whose replies showed that the subscribed containers and inventories include them. */
+    private final LinkedHashSet<ResourceDelta.Cause> completeEdits = new LinkedHashSet<>();
 
     public ViewService(
             NodeContext context,
@@ -83,6 +90,12 @@ public final class ViewService {
     public void offerDeltas(List<CommittedDelta> deltas, long position, long nowNanos) {
         source.offerEdit(deltas, position);
         commitClock.recordReply(position, nowNanos);
+        if (!deltas.isEmpty() && deltas.stream().noneMatch(committed -> awaitsItemDelta(committed.delta()))) {
+            completeEdits.add(deltas.getFirst().delta().cause());
+            if (completeEdits.size() > MAX_COMPLETE_EDIT_COUNT) {
+                completeEdits.removeFirst();
+            }
+        }
     }
 
     /** Starts reporting the effects of {@code player}'s edits, until the {@link Viewer} that gets the result is closed. */
@@ -112,6 +125,14 @@ public final class ViewService {
         return loginBacklog;
     }
 
+    long getWatermark(ResourceId resourceId) {
+        return source.getWatermark(resourceId);
+    }
+
+    boolean isEditComplete(ResourceDelta.Cause cause) {
+        return completeEdits.contains(cause);
+    }
+
     ChunkCache getChunkCache() {
         return chunkCache;
     }
@@ -134,6 +155,16 @@ public final class ViewService {
 
     SnapshotBudget createBudget() {
         return new SnapshotBudget(settings, snapshotBudget);
+    }
+
+    private boolean awaitsItemDelta(ResourceDelta delta) {
+        ResourceId id = delta.resourceId();
+        if (id.isChunk()) {
+            return chunkCache.awaitsContainerDelta(delta);
+        }
+        PlayerEntry entry = id.isPlayer() ? playersById.get(id.getPlayerId()) : null;
+        PlayerRecord player = entry == null ? null : entry.findRecord();
+        return player != null && player.getVersion() < delta.version();
     }
 
     private final class EventDispatcher implements ViewSource.Listener {

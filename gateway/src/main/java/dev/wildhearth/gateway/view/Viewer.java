@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ public final class Viewer {
     private final ViewService service;
     private final ChunkView chunks;
     private final ContainerView containers;
+    private final ItemChangeQueue itemChanges;
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
     private final @Nullable EffectReporter effects;
@@ -87,7 +90,8 @@ public final class Viewer {
                 mayShow,
                 allowance,
                 flushRequester);
-        containers = new ContainerView(service.getChunkCache(), mayShow, allowance, flushRequester);
+        itemChanges = new ItemChangeQueue(service::isEditComplete);
+        containers = new ContainerView(service.getChunkCache(), mayShow, allowance, itemChanges, flushRequester);
         playerReader = new ChangeReader<>(
                 ServerFrame.PLAYER_UPDATES_FIELD_NUMBER, flushRequester, _ -> needsPlayerSnapshot = true);
         budget = service.createBudget();
@@ -157,7 +161,7 @@ public final class Viewer {
      * Writes unsent changes. Those of chunks wait while the link has no capacity. If even the socket is congested, the
      * others are dropped and later replaced by snapshots.
      */
-    public void writeChanges(FrameBuilder frame, long queuedBytes, LinkPacer link) {
+    public void writeChanges(FrameBuilder frame, long queuedBytes, LinkPacer link, long nowNanos) {
         boolean isCongested = budget.detectCongestion(queuedBytes);
         needsChunks |= chunks.applyDecisions(frame);
         needsChunks |= !chunks.writeChanges(frame, isCongested ? 0 : link.getChangeCapacity());
@@ -166,11 +170,14 @@ public final class Viewer {
             link.markLimited();
         }
         needsChunks |= isCongested;
+        playerReader.drainChanges(itemChanges, isCongested, nowNanos);
         if (hasOpenContainers) {
-            containers.writeUpdates(frame, actor, isCongested);
+            containers.writeUpdates(frame, actor, isCongested, nowNanos);
             hasOpenContainers = !containers.isEmpty();
         }
-        playerReader.drainChanges(frame, isCongested);
+        if (!itemChanges.isEmpty()) {
+            writeItemChanges(frame, nowNanos);
+        }
         if (needsPlayerSnapshot && !isCongested && allowance.hasRemaining()) {
             needsPlayerSnapshot = false;
             allowance.chargeBytes(player.writeSnapshot(frame));
@@ -178,6 +185,7 @@ public final class Viewer {
         }
         if (unconfirmedSequenceNumber != 0
                 && !needsPlayerSnapshot
+                && !itemChanges.hasChangesUpTo(player.log, Long.MAX_VALUE)
                 && requireNonNull(player.findRecord()).getLastSequenceNumber() >= unconfirmedSequenceNumber) {
             unconfirmedSequenceNumber = 0;
             player.writeSequenceNumber(frame);
@@ -210,7 +218,11 @@ public final class Viewer {
                 && allowance.hasRemaining()) {
             isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
         }
-        if (isLoading() || hasHeldChanges || needsPlayerSnapshot || unconfirmedSequenceNumber != 0) {
+        if (isLoading()
+                || hasHeldChanges
+                || needsPlayerSnapshot
+                || unconfirmedSequenceNumber != 0
+                || !itemChanges.isEmpty()) {
             flushRequester.run();
         }
     }
@@ -222,6 +234,16 @@ public final class Viewer {
             player.effectReporter = null;
         }
         playerReader.unsubscribe(player.log);
+    }
+
+    private void writeItemChanges(FrameBuilder frame, long nowNanos) {
+        if (hasOpenContainers) {
+            LongStream watermarks = Stream.concat(Stream.of(player.resourceId), containers.streamShownChunks())
+                    .mapToLong(service::getWatermark);
+            itemChanges.writeChanges(frame, watermarks, nowNanos);
+        } else {
+            itemChanges.writeAllChanges(frame);
+        }
     }
 
     private boolean isLoading() {

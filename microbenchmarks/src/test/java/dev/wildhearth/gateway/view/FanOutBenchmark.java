@@ -69,7 +69,7 @@ public class FanOutBenchmark extends Microbenchmark {
         }
         int frameBytes = 0;
         for (ChangeReader<ChunkEntry> reader : changedReaders) {
-            reader.drainChanges(frame, false);
+            reader.writeChanges(frame, Long.MAX_VALUE);
             frameBytes += frame.getSizeBytes();
             frame.clear();
         }
