@@ -48,7 +48,9 @@ class DeploymentFaultsIT {
 
     DeploymentFaultsIT(@TempDir Path root) throws IOException {
         this.root = root;
-        CommandResult.runCommand(root.resolve("cluster"), "cluster init " + TestClusters.LAYOUT_OPTIONS)
+        CommandResult.runCommand(
+                        root.resolve("cluster"),
+                        "cluster init --set testing.fault_injection=true " + TestClusters.LAYOUT_OPTIONS)
                 .assertSuccess();
         cluster = new RunningCluster(root.resolve("cluster"));
     }
@@ -273,6 +275,23 @@ class DeploymentFaultsIT {
         assertThat(activations.getFirst().wallClockMillis())
                 .isBetween(firstStartMillis, activations.getLast().wallClockMillis());
         assertThat(activations.getLast().wallClockMillis()).isBetween(secondStartMillis, System.currentTimeMillis());
+    }
+
+    @Test
+    void ignoresLaggingClockOfOneLockReplicaInTimeOfDeployment() throws IOException {
+        cluster.getCluster().getFaults().stepWallClock(NodeId.parse("lock-0"), Duration.ofHours(-1));
+        long startMillis = System.currentTimeMillis();
+        deployVersion("first");
+        // Each replica records the first rollout before it stores the second.
+        deployVersion("second");
+        var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
+        var initial = new PluginActivation(0, "", 0);
+
+        assertThat(source.fetchActivations(initial).getFirst().wallClockMillis())
+                .isBetween(startMillis, System.currentTimeMillis());
+        cluster.getCluster().killNodes(List.of(WORKER_ID));
+        assertThat(source.fetchActivations(initial).getFirst().wallClockMillis())
+                .isBetween(startMillis, System.currentTimeMillis());
     }
 
     @Test

@@ -6,15 +6,14 @@ import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -71,26 +70,30 @@ public record PluginFetcher(Cluster cluster) {
     }
 
     /**
-     * Returns the earliest activation of each rollout that a node reports within {@code timeout} and that
+     * Returns the activation of each rollout that a node reports within {@code timeout} and that
      * {@code filter} accepts, oldest first.
      */
     public List<PluginActivation> fetchActivations(Duration timeout, Predicate<PluginActivation> filter) {
-        var responses = listStoringNodes().stream()
+        List<NodeId> nodeIds = listStoringNodes();
+        var responses = nodeIds.stream()
                 .map(nodeId -> RunningPlugins.sendRequest(
                         cluster.getAdminContext(), nodeId, new PluginProtocol.ListActivations(), timeout))
                 .toList();
-        var activationsByNumber = new TreeMap<Long, PluginActivation>();
-        for (var response : responses) {
-            if (response.join().orElse(null) instanceof PluginProtocol.ActivationList(var activations)) {
+        var reportsByNumber = new TreeMap<Long, ActivationReports>();
+        for (int index = 0; index < nodeIds.size(); index++) {
+            Role role = nodeIds.get(index).role();
+            if (responses.get(index).join().orElse(null) instanceof PluginProtocol.ActivationList(var activations)) {
                 activations.stream()
                         .filter(filter)
-                        .forEach(activation -> activationsByNumber.merge(
-                                activation.rolloutNumber(),
-                                activation,
-                                BinaryOperator.minBy(Comparator.comparingLong(PluginActivation::wallClockMillis))));
+                        .forEach(activation -> reportsByNumber
+                                .computeIfAbsent(activation.rolloutNumber(), _ -> new ActivationReports())
+                                .addReport(role, activation));
             }
         }
-        return List.copyOf(activationsByNumber.values());
+        int lockReplicaCount = cluster.getConfig().getNodes(Role.LOCK).size();
+        return reportsByNumber.values().stream()
+                .map(reports -> reports.selectActivation(lockReplicaCount))
+                .toList();
     }
 
     /** Writes the jars of {@code version} into the empty {@code outputDirectory}, from a node or the cluster directory. */
