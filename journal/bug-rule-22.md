@@ -8,6 +8,6 @@ exceeded the heap. Each such edit restarted a worker as in a crash, without a ra
 **Fix.** It requests the same replacement as a rule's heap fault: with a handover, and at most once in 5 minutes.
 
 **Limits.** No rule is suspended, because the thread's rule is unknown. If a plug-in's thread retains so much that an allocation of the node
-itself fails, the worker still restarts at once.
+itself fails, the worker still restarts at once ([rule-23](bug-rule-23.md)).
 
 **Test.** `PluginThreadHeapIT`, which failed before the fix.

@@ -64,6 +64,9 @@ public final class NodeMain {
         Logging.startNodeLogging(directory.getLogFile(node.id()), !flags.contains("--quiet"));
 
         var replacement = new ProcessReplacement(flags);
+        if (node.id().role() == Role.WORKER) {
+            replacement.prepareImage();
+        }
         Consumer<Throwable> failureHandler = failure -> haltAfterFailure(failure, replacement);
         NodeThreads.registerThread(Thread.currentThread());
         Thread.setDefaultUncaughtExceptionHandler(
@@ -126,9 +129,7 @@ public final class NodeMain {
     /** Skips the handover, because the node's state can no longer be trusted. */
     private static void haltAfterFailure(Throwable failure, ProcessReplacement replacement) {
         try {
-            if (failure instanceof OutOfMemoryError error) {
-                replacement.onOutOfMemory(error);
-            }
+            replacement.onNodeFailure(failure);
             LOGGER.error("terminating after an unexpected exception", failure);
             Logging.stopLogging();
             System.err.println("fatal: " + failure);

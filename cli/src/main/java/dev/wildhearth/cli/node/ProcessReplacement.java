@@ -1,5 +1,7 @@
 package dev.wildhearth.cli.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cli.Logging;
 import dev.wildhearth.cli.plugin.RuleFaultListener;
 import dev.wildhearth.runtime.os.NodeThreads;
@@ -7,12 +9,12 @@ import dev.wildhearth.runtime.os.ProcessImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +36,20 @@ final class ProcessReplacement implements RuleFaultListener {
 
     private static final int RESERVE_BYTES = 4 << 20;
 
+    /** Resolved here, because the first use of a class calls the class loader, which allocates. */
+    private static final Class<?> OUT_OF_MEMORY_CLASS = OutOfMemoryError.class;
+
+    /** A chain of causes can have a cycle. */
+    private static final int MAX_CAUSE_COUNT = 16;
+
     private final Semaphore handoverRequests = new Semaphore(0);
     private final Semaphore replacementRequests = new Semaphore(0);
     private final List<String> flags;
-    private volatile @Nullable Integer blockingRuleId;
+    private volatile @Nullable ProcessImage image;
+    private volatile boolean isDamaged;
     private volatile @Nullable Thread replacementThread;
 
-    /** Released when the heap is exhausted, because the replacement allocates. */
+    /** Released when the heap is exhausted, so that the cause can usually be logged. */
     @SuppressWarnings("UnusedVariable")
     private volatile byte @Nullable [] heapReserve;
 
@@ -56,6 +65,11 @@ final class ProcessReplacement implements RuleFaultListener {
                 .collect(Collectors.toSet());
     }
 
+    /** Must be called before {@link #startThreads}, and before a plug-in can fill the heap. */
+    void prepareImage() throws IOException {
+        image = createImage(REPLACED_FLAG);
+    }
+
     /** Must be called by a thread that is not pinned, because the new process inherits its processors. */
     void startThreads(Runnable handover) {
         heapReserve = new byte[RESERVE_BYTES];
@@ -65,21 +79,38 @@ final class ProcessReplacement implements RuleFaultListener {
 
     @Override
     public void onProcessDamaged() {
+        isDamaged = true;
         handoverRequests.release();
     }
 
     @Override
     public void onEventLoopBlocked(int ruleId) {
-        blockingRuleId = ruleId;
-        replacementRequests.release();
+        try {
+            image = createImage(REPLACED_FLAG, BLOCKING_RULE_PREFIX + ruleId);
+        } catch (IOException e) {
+            LOGGER.warn("cannot pass the blocking rule to the next process: ruleId={} cause={}", ruleId, e.toString());
+        } finally {
+            replacementRequests.release();
+        }
     }
 
-    /** Replaces the process without a handover. Returns only if this is no running worker, or the replacement fails. */
-    void onOutOfMemory(OutOfMemoryError error) {
+    /**
+     * Replaces the process without a handover if {@code failure} of a node's thread may be due to the heap or a plug-in.
+     * Returns only if it is not, this is no running worker, or the replacement fails. It works without any free heap.
+     */
+    void onNodeFailure(Throwable failure) {
         Thread thread = replacementThread;
-        if (thread != null && !thread.equals(Thread.currentThread())) {
-            heapReserve = null;
-            LOGGER.error("the heap is exhausted, so this worker will be replaced", error);
+        boolean isOutOfMemory = isCausedByOutOfMemory(failure);
+        if (thread == null || thread.equals(Thread.currentThread()) || !(isOutOfMemory || isDamaged)) {
+            return;
+        }
+        heapReserve = null;
+        try {
+            LOGGER.error(
+                    "{}, so this worker will be replaced",
+                    isOutOfMemory ? "the heap is exhausted" : "a thread has failed after a plug-in's fault",
+                    failure);
+        } finally {
             replacementRequests.release();
             try {
                 thread.join();
@@ -87,6 +118,22 @@ final class ProcessReplacement implements RuleFaultListener {
                 Thread.currentThread().interrupt();
             }
         }
+    }
+
+    private static boolean isCausedByOutOfMemory(Throwable failure) {
+        Throwable cause = failure;
+        for (int causeCount = 0; cause != null && causeCount < MAX_CAUSE_COUNT; causeCount++) {
+            if (OUT_OF_MEMORY_CLASS.isInstance(cause)) {
+                return true;
+            }
+            cause = cause.getCause();
+        }
+        return false;
+    }
+
+    private ProcessImage createImage(String... requiredFlags) throws IOException {
+        return new ProcessImage(
+                Stream.of(requiredFlags).filter(flag -> !flags.contains(flag)).toList());
     }
 
     private void handOverOnRequest(Runnable handover) {
@@ -106,14 +153,13 @@ final class ProcessReplacement implements RuleFaultListener {
 
     private void replaceOnRequest() {
         replacementRequests.acquireUninterruptibly();
-        var newFlags = new ArrayList<>(List.of(REPLACED_FLAG));
-        if (blockingRuleId != null) {
-            newFlags.add(BLOCKING_RULE_PREFIX + blockingRuleId);
-        }
-        newFlags.removeAll(flags);
-        Logging.stopLogging();
         try {
-            ProcessImage.replaceImage(newFlags);
+            Logging.stopLogging();
+        } catch (Throwable _) {
+            // The heap may be full, and the replacement matters more than the queued log events.
+        }
+        try {
+            requireNonNull(image).replaceImage();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot replace the process; a supervisor must restart it", e);
         }

@@ -18,6 +18,8 @@ class PluginThreadHeapIT {
             import dev.wildhearth.api.*;
 
             public class AllocatingPlugin implements GamePlugin, Rule<byte[], ActionTransaction> {
+                static Object[] retainedNode;
+
                 public void registerRules(GameRegistry registry) {
                     registry.addAction(1000, this);
                 }
@@ -27,7 +29,25 @@ class PluginThreadHeapIT {
                 }
 
                 public void apply(byte[] payload, ActionTransaction transaction) {
-                    new Thread(() -> System.out.print(new long[Integer.MAX_VALUE].length)).start();
+                    Runnable allocateOnce = () -> System.out.print(new long[Integer.MAX_VALUE].length);
+                    new Thread(payload.length == 0 ? allocateOnce : AllocatingPlugin::retainFreeMemory).start();
+                }
+
+                /** Also takes the memory that the worker releases after an error. */
+                static void retainFreeMemory() {
+                    try {
+                        // The edit must commit first, or it would run on the other worker too.
+                        Thread.sleep(2000);
+                    } catch (InterruptedException e) {
+                        return;
+                    }
+                    for (int sizeBytes = 1 << 16; ; ) {
+                        try {
+                            retainedNode = new Object[] {retainedNode, new byte[sizeBytes]};
+                        } catch (OutOfMemoryError e) {
+                            sizeBytes /= 256;
+                        }
+                    }
                 }
             }
             """;
@@ -42,6 +62,18 @@ class PluginThreadHeapIT {
 
             assertThat(cluster.countLogLines("the heap is exhausted")).isZero();
             assertThat(cluster.countLogLines("replacing this process")).isPositive();
+            saveEdit(player, Actions.grantItems(List.of(Actions.createItems(1, 1)), 0, 0));
+        }
+    }
+
+    @Test
+    void replacesWorkerWhileThreadOfPluginRetainsAllFreeMemory(@TempDir Path directory) throws IOException {
+        try (var cluster = new PluginCluster(directory, "AllocatingPlugin", SOURCE)) {
+            WildhearthClient player = cluster.connectPlayer(1);
+
+            saveEdit(player, new Action(1000, ByteString.copyFrom(new byte[1]), null));
+            cluster.waitUntilReplaced();
+
             saveEdit(player, Actions.grantItems(List.of(Actions.createItems(1, 1)), 0, 0));
         }
     }

@@ -3,6 +3,7 @@ package dev.wildhearth.runtime.os;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -16,40 +17,80 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Restarts this process on Linux without a supervisor. It keeps its pid and standard streams, and loses all else. */
+/**
+ * Restarts this process on Linux without a supervisor. It keeps its pid and standard streams, and loses all else. The
+ * constructor prepares the system calls, so that they need no heap, which another thread may keep full.
+ */
 public final class ProcessImage {
     private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
     private static final int STANDARD_STREAM_COUNT = 3;
     private static final int F_SETFD = 2;
     private static final int FD_CLOEXEC = 1;
 
-    private ProcessImage() {}
+    /** The same on x86-64 and AArch64. C libraries before glibc 2.34 have no function for it. */
+    private static final long SYS_CLOSE_RANGE = 436;
 
-    /** Runs this process's command line, followed by {@code extraArguments}. It never returns normally. */
-    public static void replaceImage(List<String> extraArguments) throws IOException {
+    private static final long CLOSE_RANGE_CLOEXEC = 4;
+
+    private final MethodHandle execv =
+            CLibrary.linkFunction("execv", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
+    private final MethodHandle systemCall = CLibrary.linkFunction(
+            "syscall",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    private final Path executable = Files.readSymbolicLink(PROCESS_DIRECTORY.resolve("exe"));
+    private final long executableAddress;
+    private final long argumentsAddress;
+
+    /** Prepares this process's command line, followed by {@code extraArguments}. Its native memory is never freed. */
+    public ProcessImage(List<String> extraArguments) throws IOException {
         // The arguments stay bytes, because they need not be valid in the platform's encoding.
         byte[] commandLine = Files.readAllBytes(PROCESS_DIRECTORY.resolve("cmdline"));
-        Path executable = Files.readSymbolicLink(PROCESS_DIRECTORY.resolve("exe"));
-        try (var arena = Arena.ofConfined()) {
-            MemorySegment strings = arena.allocateFrom(JAVA_BYTE, commandLine);
-            var arguments = new ArrayList<MemorySegment>();
-            for (int offset = 0; offset < commandLine.length; offset++) {
-                if (offset == 0 || commandLine[offset - 1] == 0) {
-                    arguments.add(strings.asSlice(offset));
-                }
+        Arena arena = Arena.global();
+        MemorySegment strings = arena.allocateFrom(JAVA_BYTE, commandLine);
+        var arguments = new ArrayList<MemorySegment>();
+        for (int offset = 0; offset < commandLine.length; offset++) {
+            if (offset == 0 || commandLine[offset - 1] == 0) {
+                arguments.add(strings.asSlice(offset));
             }
-            extraArguments.forEach(argument -> arguments.add(arena.allocateFrom(argument)));
-            MemorySegment pointers = arena.allocate(ADDRESS, arguments.size() + 1L);
-            for (int index = 0; index < arguments.size(); index++) {
-                pointers.setAtIndex(ADDRESS, index, arguments.get(index));
+        }
+        extraArguments.forEach(argument -> arguments.add(arena.allocateFrom(argument)));
+        MemorySegment pointers = arena.allocate(ADDRESS, arguments.size() + 1L);
+        for (int index = 0; index < arguments.size(); index++) {
+            pointers.setAtIndex(ADDRESS, index, arguments.get(index));
+        }
+        executableAddress = arena.allocateFrom(executable.toString()).address();
+        argumentsAddress = pointers.address();
+        try {
+            // A call site allocates when it is first used. An empty range and an empty path fail without any effect.
+            var _ = tryCloseRangeOnExec(0);
+            executeProgram(arena.allocateFrom("").address());
+        } catch (Throwable e) {
+            throw new IOException("cannot call the C library", e);
+        }
+    }
+
+    /** Never returns normally. It allocates only if the kernel is older than 5.11, or refuses {@code close_range}. */
+    public void replaceImage() throws IOException {
+        try {
+            if (!tryCloseRangeOnExec(Integer.MAX_VALUE)) {
+                closeDescriptorsOnExec();
             }
-            closeDescriptorsOnExec();
-            var _ = (int) CLibrary.linkFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS))
-                    .invokeExact(arena.allocateFrom(executable.toString()), pointers);
+            executeProgram(executableAddress);
         } catch (Throwable e) {
             throw new IOException("cannot call the C library", e);
         }
         throw new IOException("cannot execute the program: path=" + executable);
+    }
+
+    private boolean tryCloseRangeOnExec(long lastDescriptor) throws Throwable {
+        return (long) systemCall.invokeExact(
+                        SYS_CLOSE_RANGE, (long) STANDARD_STREAM_COUNT, lastDescriptor, CLOSE_RANGE_CLOEXEC)
+                == 0;
+    }
+
+    private void executeProgram(long pathAddress) throws Throwable {
+        var _ = (int) execv.invokeExact(pathAddress, argumentsAddress);
     }
 
     private static void closeDescriptorsOnExec() throws Throwable {
