@@ -5,8 +5,9 @@ arrays to a static list. The heaps of both workers were exhausted repeatedly, se
 
 **Cause.** After a heap fault, other callers ran with the short limit, which bounds processor time but neither allocation nor collector pauses.
 
-**Fix.** That part of access-10 is undone: a heap fault suspends the rule for all callers until the worker is replaced.
+**Fix.** A heap fault suspends the rule for all callers until the worker is replaced, unless a collection shows that the memory is free again.
+With that check, every run of the tester's script had one heap fault, and no session expired.
 
-**Cost.** access-10 is open again for heap exhaustion.
+**Cost.** Other players' edits of such a rule are rejected meanwhile.
 
-**Test.** `PluginLoaderTest.preventsFurtherAllocationByRuleThatHasExhaustedTheHeap`, which failed before the fix.
+**Test.** `PluginLoaderTest.preventsFurtherAllocationByRuleThatHasExhaustedTheHeap`, which failed before the fix. Its rule retains 256 MiB.

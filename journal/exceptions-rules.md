@@ -14,7 +14,7 @@ the code for a wrong result, a loss or a leak under default settings. This file 
 | X28 | An issuer in the short form signs for every player and permission. | No issuer is trusted by default. The operator grants this, and the long form restricts it. [access-7](bug-access-7.md) removed the guests' ids. |
 | X28 | Whether a player has ever logged in is public. | It stays, and is documented as public. A player learns one bit about an id. Hiding it is possible, but would report an offer to a mistyped id as saved. |
 | X29 | The movement check is off by default, and ignores gravity and poses. | No wrong result: no promise covers walls, flight or poses. Speed and reach are always checked. |
-| X30 | One timeout rejected a rule for all players. | Fixed with [access-4](bug-access-4.md), [access-9](bug-access-9.md), [access-10](bug-access-10.md) and [access-11](bug-access-11.md). Open for heap exhaustion, as access-10. |
+| X30 | One timeout rejected a rule for all players. | Fixed with [access-4](bug-access-4.md), [access-9](bug-access-9.md), [access-10](bug-access-10.md) and [access-11](bug-access-11.md). A rule that retains the memory with which it has exhausted the heap stays suspended ([rule-20](bug-rule-20.md)). |
 | X31 | Plug-ins are trusted: `getContainer` checks nothing, and an unknown player id creates a record. | No wrong result: the engine does what the rule asks, and conserves items. `openContainer` and `hasPlayer` check. |
 | X31 | The terrain generator has no timeout, and is checked on 16 chunks. | No complete check is possible, because whether code terminates or equals other code is undecidable. A timeout could be added; a generator that loops stalls loads, and changes no data. Reads need a majority of equal copies. |
 | X32 | Messages can be lost. | No loss of saved data. A message is defined as sent at most once, to whoever is online. |

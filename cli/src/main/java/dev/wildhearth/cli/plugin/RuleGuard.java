@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the calls of one plug-in rule. A call that times out or exhausts the heap is rejected, and the rule is then
- * suspended (after a timeout, see {@link SuspendedCallers}), so that repeated requests cannot occupy the worker.
+ * suspended (see {@link SuspendedCallers} and {@link HeapSuspension}), so that repeated requests cannot occupy the worker.
  *
  * <p>A call normally runs on the event loop, which it can block for good. An isolated call runs on a {@link RuleThread},
  * which can be abandoned, and takes tens of microseconds longer. It is used wherever blocking is likely. An edit that has
@@ -62,11 +62,9 @@ final class RuleGuard {
     private final RuleWatchdog watchdog;
     private final SuspendedCallers suspendedRequests = new SuspendedCallers(REQUEST_BURST_COUNT, System::nanoTime);
     private final SuspendedCallers suspendedSteps = new SuspendedCallers(STEP_BURST_COUNT, System::nanoTime);
+    private final HeapSuspension heapSuspension = new HeapSuspension();
     private long remainingIsolatedCallCount;
     private int deferralCount;
-
-    /** The rule may retain what it allocates, which no time limit bounds, so it is suspended for all callers. */
-    private volatile boolean hasExhaustedHeap;
 
     /** {@code hasBlocked} is whether the rule has blocked the process that this one replaced. */
     RuleGuard(int ruleId, RuleWatchdog watchdog, boolean hasBlocked) {
@@ -96,14 +94,18 @@ final class RuleGuard {
 
     /** Returns the limit of the call, and throws if {@code caller} is suspended. */
     private TimeLimit requireRunnable(RuleCaller caller) {
+        TimeLimit maxLimit = heapSuspension.selectMaxLimit();
+        boolean hasExhaustedHeap = maxLimit == TimeLimit.ZERO;
         TimeLimit limit = hasExhaustedHeap || (!abandonedCalls.isEmpty() && isBlockedByAbandonedCall(caller))
                 ? TimeLimit.ZERO
-                : selectSuspensions(caller).selectLimit(caller);
+                : maxLimit == TimeLimit.SHORT
+                        ? selectSuspensions(caller).selectShortLimit(caller)
+                        : selectSuspensions(caller).selectLimit(caller);
         if (limit == TimeLimit.ZERO) {
             // A step is deferred, because another machine or block may have caused the suspension.
             throw caller.isRequest()
                     ? new RuleSuspendedException("rule is suspended after %s: ruleId=%d"
-                            .formatted(hasExhaustedHeap ? "exhausting the heap" : "a timeout", ruleId))
+                            .formatted(maxLimit != TimeLimit.FULL ? "exhausting the heap" : "a timeout", ruleId))
                     : new RuleNotReadyException();
         }
         return limit;
@@ -155,7 +157,7 @@ final class RuleGuard {
 
     private RuleFaultException suspendAfterHeapExhaustion() {
         watchdog.onHeapExhausted();
-        hasExhaustedHeap = true;
+        heapSuspension.recordFault(watchdog::startHeapRecoveryCheck);
         LOGGER.error("a game rule has exhausted the heap, so this worker will be replaced: ruleId={}", ruleId);
         return new RuleFaultException("rule exhausted the heap: ruleId=" + ruleId);
     }

@@ -44,7 +44,7 @@ public final class RuleTimer {
     private static final long NOT_SAMPLED = -1;
 
     /** Small objects can fill the heap without an error, while the collector pauses the process for seconds. */
-    private static final long MAX_ALLOCATED_BYTES = HeapBudget.limitBytes(Long.MAX_VALUE, 4);
+    static final long MAX_ALLOCATED_BYTES = HeapBudget.limitBytes(Long.MAX_VALUE, 4);
 
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final List<RuleTimer> ABORTING_TIMERS = new CopyOnWriteArrayList<>();

@@ -3,7 +3,9 @@ package dev.wildhearth.cli.plugin;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.NodeThreads;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ final class RuleWatchdog {
     private final RuleFaultListener listener;
     private final RuleTimer eventLoopTimer;
     private final List<RuleThread> threads = new CopyOnWriteArrayList<>();
+    private final HeapRecoveryCheck heapRecoveryCheck = new HeapRecoveryCheck();
     private @Nullable RuleThread currentThread;
     private boolean isStarted;
 
@@ -32,7 +35,8 @@ final class RuleWatchdog {
             return;
         }
         isStarted = true;
-        heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
+        allocateReserve();
+        heapRecoveryCheck.sampleUsage();
         NodeThreads.startDaemon("rule-watchdog", this::checkTimers);
     }
 
@@ -60,6 +64,23 @@ final class RuleWatchdog {
         listener.onProcessDamaged();
     }
 
+    /** The result is whether the heap is free again after {@link #onHeapExhausted}. */
+    Future<Boolean> startHeapRecoveryCheck() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    boolean hasRecovered = heapRecoveryCheck.verifyRecovery();
+                    if (hasRecovered) {
+                        allocateReserve();
+                    }
+                    return hasRecovered;
+                },
+                Thread.ofPlatform().name("heap-recovery-check").daemon()::start);
+    }
+
+    private void allocateReserve() {
+        heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
+    }
+
     private void checkTimers() {
         long nextCheckNanos = System.nanoTime() + RuleTimer.CHECK_PERIOD.toNanos();
         while (true) {
@@ -69,6 +90,7 @@ final class RuleWatchdog {
                 threads.forEach(thread -> thread.timer.checkShortLimit());
                 if (System.nanoTime() - nextCheckNanos >= 0) {
                     nextCheckNanos = System.nanoTime() + RuleTimer.CHECK_PERIOD.toNanos();
+                    heapRecoveryCheck.sampleUsage();
                     eventLoopTimer.checkCall();
                     threads.removeIf(thread -> !thread.isAlive());
                     threads.forEach(thread -> thread.timer.checkCall());

@@ -95,6 +95,13 @@ final class SuspendedCallers {
         if (!timeoutBudget.isExhausted(nowNanos) && !isGroupSuspended(caller, nowNanos)) {
             return TimeLimit.FULL;
         }
+        return selectShortLimit(caller);
+    }
+
+    /** Returns the limit of a caller that may not have the full one. */
+    TimeLimit selectShortLimit(RuleCaller caller) {
+        long nowNanos = clock.getAsLong();
+        removeExpiredFaults(nowNanos);
         Fault abort = abortsByCaller.get(caller);
         return (abort != null && abort.isRepeated()) || abortBudget.isExhausted(nowNanos)
                 ? TimeLimit.ZERO

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.engine.TestWorld;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +28,9 @@ class PluginLoaderTest {
 
     /** String literals are interned, so a plug-in can name this object. */
     private static final Object LOCK = "wildhearth test lock";
+
+    /** The system property in which a rule retains memory. */
+    private static final String RETAINED_ARRAY_KEY = "wildhearth.test.retainedArray";
 
     private static final int FAULTY_RULE_ID = 1000;
     private static final int CORRECT_RULE_ID = 1001;
@@ -77,6 +80,11 @@ class PluginLoaderTest {
     private Path directory;
 
     private final RecordingFaultListener faults = new RecordingFaultListener();
+
+    @AfterEach
+    void releaseRetainedArray() {
+        System.getProperties().remove(RETAINED_ARRAY_KEY);
+    }
 
     static List<String> listEndlessStatements() {
         return List.of(
@@ -161,6 +169,8 @@ class PluginLoaderTest {
     @Test
     void abandonsUninterruptibleCallAndIgnoresWhatItDoesLater() throws IOException, InterruptedException {
         TestWorld world = loadPlugin("synchronized (\"wildhearth test lock\") {}");
+        // Loads the rule's classes, because slow class loading would defer the call instead of rejecting it.
+        assertThat(world.runAction(OTHER_ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
         Thread ruleThread;
         synchronized (LOCK) {
             assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
@@ -186,18 +196,19 @@ class PluginLoaderTest {
     }
 
     @Test
-    @KnownBug(id = "access-10", failure = "rule is suspended after exhausting the heap")
     void runsRuleForOtherPlayersAfterHeapExhaustion() throws IOException {
         assertFaultSuspendsOnlyItsCaller("System.out.print(new long[Integer.MAX_VALUE].length);");
     }
 
-    /** The rule may retain its allocations, and each further run would then lengthen the collector's pauses. */
+    /** The rule retains 256 MiB, and each further run would lengthen the collector's pauses. */
     @Test
     void preventsFurtherAllocationByRuleThatHasExhaustedTheHeap() throws IOException {
         Path markerFile = directory.resolve("executed");
-        TestWorld world =
-                loadPlugin("new java.io.File(\"%s\").mkdir(); System.out.print(new long[Integer.MAX_VALUE].length);"
-                        .formatted(markerFile));
+        TestWorld world = loadPlugin("""
+                new java.io.File("%s").mkdir();
+                System.getProperties().put("%s", new long[32 << 20]);
+                System.out.print(new long[Integer.MAX_VALUE].length);
+                """.formatted(markerFile, RETAINED_ARRAY_KEY));
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule exhausted the heap");
         Files.delete(markerFile);
 
@@ -264,6 +275,8 @@ class PluginLoaderTest {
 
     private TestWorld loadPlugin(String statement, Set<Integer> blockingRuleIds) throws IOException {
         Path jar = PluginJars.buildJar(directory, "TestPlugin", SOURCE.replace("STATEMENT", statement));
+        // The compiler's garbage would count toward the baseline of HeapRecoveryCheck.
+        System.gc();
         return new TestWorld(PluginLoader.loadPlugins(List.of(jar.toUri().toURL()), blockingRuleIds, faults)
                 .toArray(GamePlugin[]::new));
     }

@@ -94,7 +94,7 @@ final class QueryTask implements Environment {
             case ExecutionResult.Rejected rejected ->
                 answerQuery(QueryProtocol.Status.REJECTED, rejected.reason(), PlayerRecord.NO_REPLY);
             case ExecutionResult.Deferred() ->
-                failQuery("rule is loading its classes, or has exceeded its short time limit");
+                failQuery("rule is loading its classes, has exceeded its short time limit, or has exhausted the heap");
             case ExecutionResult.Incomplete() -> readMissingResources(edit.getResources());
         }
     }
