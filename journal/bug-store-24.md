@@ -13,14 +13,21 @@ served, and is replaced once two peers have confirmed theirs.
 
 **Cost.** Every copy of that disk is fetched again, although only differing rows are transferred.
 
-**Limit.** The store knows the last 192 changes of the log's leader. An older rollback is not recognized, nor, after `--accept-partial-edits`, a copy that is ahead of
-its peers but behind another partition. Such a copy is outvoted in reads, and replaced by the next comparison.
+**Second fix.** The model-run testers `x3` and `x4` showed that the first was incomplete. If the other stores had received the lost edit but not flushed it,
+their witnesses covered its position, so the copy was not recognized. No wrong answer followed, but with another store down the chunk was
+unavailable while status said that edits were being saved, and with the third emptied, partitions stopped. The log now keeps each partition's continuation
+position in `RollbackTable`, and its feed names the partitions that a store follows from a later position of the lost range. The positions are
+not part of the recovery state, because that must fit one page of a store's witness file.
 
-**Still open.** The model-run testers `x3` and `x4` showed the limit without that option. If the other stores had received the lost edit but not flushed it, their witnesses
-cover its position, so the copy is not recognized. No wrong answer followed, but with another store down the chunk was unavailable, and with the third emptied, partitions stopped. A fix needs each partition's
-continuation position in the recovery state that stores receive; it was not attempted. `replacesReturningCopyWhoseEditThePeersHadNotFlushed` is an expected failure.
+**Cost of that.** Version 4 of the log's snapshot, with one position per partition and accepted rollback, and a new version of the feed protocol. Earlier snapshots still open.
 
-**Tests.** `RollbackStoresTest.replacesReturningCopyOfLostHistory` failed without the fix.
+**Limit.** If a second rollback loses the log's record of the first, only the first fix applies to that one, for 192 changes of the log's leader. A copy
+that it misses is outvoted in reads, and replaced by the next comparison.
+
+**Tests.** `RollbackStoresTest.replacesReturningCopyOfLostHistory` failed without the first fix, and `replacesReturningCopyWhoseEditThePeersHadNotFlushed`
+without the second. `LogStateMachineTest.snapshotKeepsDiscardedPositionsOfEachPartition`. On real processes, the returning store of `x4`'s case discarded 23 of 32
+copies. With a second store down, those partitions have one copy and stay unreadable, which status now says. Once that store returned, all
+values were right without an operator, also with the third store emptied.
 
 **A related suspicion** was that the log refuses to continue from six or more stores. `continuesFromManyRunningStores` passes unchanged with 6 and 9.
 If the log crashes under load, stores with different partitions can end at different positions. The refusal is then right, since an edit may be incomplete.

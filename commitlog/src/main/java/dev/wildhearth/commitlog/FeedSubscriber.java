@@ -80,7 +80,7 @@ final class FeedSubscriber {
 
     void sendHeartbeatIfIdle() {
         if (!confirmWitness()) {
-            connection.send(createMessage(0, List.of(), List.of(), List.of(), List.of(), Optional.empty()));
+            connection.send(createMessage(0, List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty()));
         } else if (!hasSentSinceHeartbeat) {
             sendMessage();
         }
@@ -99,6 +99,7 @@ final class FeedSubscriber {
             List<FeedMessage.Slice> slices,
             List<Integer> laggingPartitions,
             List<Integer> truncatedPartitions,
+            List<Integer> discardedPartitions,
             List<PartitionHistory.Entry> historyEntries,
             Optional<RecoveryState> recoveryState) {
         long position = partitions.getPosition();
@@ -109,6 +110,7 @@ final class FeedSubscriber {
                 slices,
                 laggingPartitions,
                 truncatedPartitions,
+                discardedPartitions,
                 historyEntries,
                 recoveryState);
     }
@@ -126,6 +128,7 @@ final class FeedSubscriber {
 
     private void sendMessage() {
         List<Integer> truncatedPartitions = new ArrayList<>();
+        List<Integer> discardedPartitions = new ArrayList<>();
         Deque<Subscription> lagging = new ArrayDeque<>();
         boolean wasCaughtUp = !isLagging && sentFollowCount == followCount;
         for (IntIterator iterator = subscriptions.keySet().iterator(); iterator.hasNext(); ) {
@@ -135,13 +138,17 @@ final class FeedSubscriber {
             }
             Subscription subscription = subscriptions.get(partition);
             RecordPages records = getRecords(subscription);
-            if (records.isTruncatedAfter(subscription.cursor())) {
+            if (state.getRollbacks()
+                    .isDiscardedPosition(partition, subscription.cursor().getPosition())) {
+                discardedPartitions.add(partition);
+            } else if (records.isTruncatedAfter(subscription.cursor())) {
                 truncatedPartitions.add(subscription.partition());
             } else if (records.hasRecordsAfter(subscription.cursor())) {
                 lagging.add(subscription);
             }
         }
         truncatedPartitions.forEach(partition -> subscriptions.remove((int) partition));
+        discardedPartitions.forEach(partition -> subscriptions.remove((int) partition));
         List<FeedMessage.Slice> slices = readSlices(lagging);
         lagging.reversed()
                 .forEach(subscription -> subscriptions.putAndMoveToFirst(subscription.partition(), subscription));
@@ -160,6 +167,7 @@ final class FeedSubscriber {
                 slices,
                 laggingPartitions,
                 truncatedPartitions,
+                discardedPartitions,
                 historyEntries,
                 takeChangedRecoveryState()));
     }

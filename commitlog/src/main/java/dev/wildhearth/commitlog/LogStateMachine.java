@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  * flushed them, so a snapshot preserves the verdicts and the Raft log can be truncated at any time.
  */
 final class LogStateMachine implements DecidingStateMachine {
-    private static final int SNAPSHOT_FORMAT_VERSION = 3;
+    private static final int SNAPSHOT_FORMAT_VERSION = 4;
+
+    /** The first version in which the rollbacks follow the {@link LockSnapshot}. */
+    private static final int ROLLBACK_FORMAT_VERSION = 4;
 
     /** The first version in which a {@link LockSnapshot} follows the incarnations. */
     private static final int LOCK_FORMAT_VERSION = 3;
@@ -81,6 +84,7 @@ final class LogStateMachine implements DecidingStateMachine {
     private final SessionTable sessions = new SessionTable();
     private final HistoryTable histories = new HistoryTable();
     private final IncarnationTable incarnations = new IncarnationTable();
+    private final RollbackTable rollbacks = new RollbackTable();
     private final FenceTable fences;
     private final PartitionTable partitions;
     private LockWitness lockWitness = LockWitness.NONE;
@@ -119,6 +123,10 @@ final class LogStateMachine implements DecidingStateMachine {
 
     IncarnationTable getIncarnations() {
         return incarnations;
+    }
+
+    RollbackTable getRollbacks() {
+        return rollbacks;
     }
 
     PartitionTable getPartitions() {
@@ -213,6 +221,7 @@ final class LogStateMachine implements DecidingStateMachine {
         byte[] encodedHistories = histories.takeSnapshot();
         byte[] encodedIncarnations = incarnations.takeSnapshot();
         var lockSnapshot = new LockSnapshot(lockWitness, sessions.listClaims());
+        byte[] encodedRollbacks = rollbacks.takeSnapshot();
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> {
             var writer = new ByteWriter();
@@ -221,6 +230,7 @@ final class LogStateMachine implements DecidingStateMachine {
             writer.writeBytes(encodedHistories);
             writer.writeBytes(encodedIncarnations);
             LOCK_SNAPSHOT_CODEC.write(writer, lockSnapshot);
+            writer.writeBytes(encodedRollbacks);
             return writer.toByteArray();
         });
         parts.addAll(entryParts);
@@ -239,6 +249,7 @@ final class LogStateMachine implements DecidingStateMachine {
         LockSnapshot lockSnapshot = formatVersion < LOCK_FORMAT_VERSION
                 ? new LockSnapshot(LockWitness.NONE, List.of())
                 : LOCK_SNAPSHOT_CODEC.read(reader);
+        rollbacks.restoreSnapshot(formatVersion < ROLLBACK_FORMAT_VERSION ? new byte[0] : reader.readBytes());
         lockWitness = lockSnapshot.witness();
         sessions.replaceClaims(lockSnapshot.claims());
         int floorStartIndex = 1 + header.entryPartCount();
@@ -284,6 +295,7 @@ final class LogStateMachine implements DecidingStateMachine {
     }
 
     private void acceptRollback(LogCommand.AcceptRollback command) {
+        rollbacks.addRollback(command);
         incarnations.startLostRange(partitions.getPosition() + 1);
         partitions.skipToPosition(command.lastLostPosition() + 1, command.copyPositions());
         incarnations.startIncarnation(partitions.getPosition(), command.incarnation());

@@ -31,6 +31,10 @@ final class RecordPages {
         Cursor(long position) {
             this.position = position;
         }
+
+        long getPosition() {
+            return position;
+        }
     }
 
     /** The written range of a page, which ends with the record at {@code lastPosition}. */

@@ -104,6 +104,23 @@ class LogStateMachineTest {
         }
     }
 
+    @Test
+    void snapshotKeepsDiscardedPositionsOfEachPartition() {
+        long[] copyPositions = LongStream.range(0, LogCluster.WORLD.partitionCount())
+                .map(index -> INITIAL_COUNTER + 10 + index)
+                .toArray();
+        applyCommand(state, new LogCommand.AcceptRollback(1, 7, INITIAL_COUNTER + 1000, copyPositions));
+        LogStateMachine restoredState = createState();
+
+        restoredState.restoreSnapshot(encodeParts(state.takeSnapshot()));
+
+        assertThat(LongStream.rangeClosed(INITIAL_COUNTER, INITIAL_COUNTER + 2000)
+                        .filter(position -> restoredState.getRollbacks().isDiscardedPosition(1, position)))
+                .containsExactlyElementsOf(LongStream.rangeClosed(INITIAL_COUNTER + 12, INITIAL_COUNTER + 1000)
+                        .boxed()
+                        .toList());
+    }
+
     @Property(seed = "1", tries = 300)
     void malformedBatchBodyGetsVerdict(@ForAll byte[] body) {
         var writer = new ByteWriter();

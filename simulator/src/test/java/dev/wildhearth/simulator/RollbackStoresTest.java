@@ -11,7 +11,6 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -31,7 +30,6 @@ class RollbackStoresTest {
     }
 
     @Test
-    @KnownBug(id = "store-24", failure = "damaged copies of the returning store")
     void replacesReturningCopyWhoseEditThePeersHadNotFlushed() throws IOException {
         assertReturningCopyIsReplaced(true);
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param incarnation the {@linkplain LogWitness incarnation} that assigned {@code position}
  * @param laggingPartitions partitions that have more records up to {@code position} than were sent
  * @param truncatedPartitions partitions whose next records are gone, and which are no longer followed
+ * @param discardedPartitions partitions followed from a position that an accepted rollback has discarded, and no longer followed
  * @param histories present after each choice of a branch and each follow request
  * @param recoveryState present at the start of the feed, and after each change
  */
@@ -21,6 +22,7 @@ public record FeedMessage(
         List<Slice> slices,
         List<Integer> laggingPartitions,
         List<Integer> truncatedPartitions,
+        List<Integer> discardedPartitions,
         List<PartitionHistory.Entry> histories,
         Optional<RecoveryState> recoveryState) {
     /** Consecutive records of one partition, in the format of {@link RecordCursor}. */

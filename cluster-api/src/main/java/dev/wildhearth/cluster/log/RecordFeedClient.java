@@ -216,14 +216,26 @@ public final class RecordFeedClient implements RecordFeed {
         }
     }
 
-    /** A disk that was absent when a rollback was accepted can be ahead of all copies from which the log has continued. */
+    /** A disk that was absent when a rollback was accepted can be ahead of the copy from which the log has continued. */
+    private void deliverDiscardedHistory(FeedMessage message, int partition) {
+        Subscription subscription = subscriptions.get(partition);
+        if (subscription != null && subscription.isServedBy(message)) {
+            discardHistory(partition);
+        }
+    }
+
+    /** The incarnations also show a rollback whose record the log has lost in a later one. */
     private void cancelDiscardedHistories(RecoveryState state) {
         for (Subscription subscription : new ArrayList<>(subscriptions.values())) {
             if (LogWitness.isDiscardedPosition(state.incarnationStarts(), subscription.position)) {
-                unfollowPartition(subscription.partition);
-                listener.onHistoryDiscarded(subscription.partition);
+                discardHistory(subscription.partition);
             }
         }
+    }
+
+    private void discardHistory(int partition) {
+        unfollowPartition(partition);
+        listener.onHistoryDiscarded(partition);
     }
 
     private void deliverWatermarks(FeedMessage message) {
@@ -263,6 +275,7 @@ public final class RecordFeedClient implements RecordFeed {
                 witnessFile.advanceRecoveryState(state);
                 cancelDiscardedHistories(state);
             });
+            message.discardedPartitions().forEach(partition -> deliverDiscardedHistory(message, partition));
             for (PartitionHistory.Entry entry : message.histories()) {
                 if (subscriptions.containsKey(entry.partition())) {
                     listener.onBranchChosen(entry.partition(), entry.history().branchPosition());
