@@ -218,6 +218,25 @@ class MajorityReadTest {
         assertReadEndsDuringEdits(7000);
     }
 
+    /** Only the lagging copy can confirm the intact one. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 700, 1700, 4300, 7900})
+    void readsChangingResourceWhileOneCopyIsWrongAndOneLags(int lagMillis) throws IOException {
+        writeWrongRow(preferredStore, WrongRow.WRONG_SLOT);
+        thirdStore.feed.lagPositionCount = lagMillis / EDIT_INTERVAL_MILLIS + 3L;
+        editUntil(() -> false, 10_000);
+        var image = new CompletableFuture<ResourceImage>();
+
+        cluster.reader.readResource(CHUNK_ID, 0, true, (result, _) -> image.complete(result));
+        editUntil(image::isDone, 5000 + 2 * lagMillis);
+
+        assertThat(image).isDone();
+        assertThat(((Chunk) image.join().toResource()).getContainer(5).getSlots())
+                .isEqualTo(((Chunk) cluster.log.copyResource(CHUNK_ID))
+                        .getContainer(5)
+                        .getSlots());
+    }
+
     /** Only a round that starts after the first answer of both copies has exact hashes. */
     @ParameterizedTest
     @ValueSource(ints = {1100, 1700, 2400})

@@ -51,12 +51,14 @@ final class LocalCluster implements LockSession, CommitStream, ResourceReader, P
     }
 
     @Override
-    public void readImage(ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
+    public Runnable readImage(
+            ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
         Resource resource = Resource.createInitial(query.resourceId());
         if (resource instanceof Chunk chunk) {
             chunk.setTerrain(generator.generateTerrain(chunk.getId()));
         }
         loop.execute(() -> callback.accept(new ReadProtocol.Image(ResourceImage.of(resource), 0, position)));
+        return () -> {};
     }
 
     @Override

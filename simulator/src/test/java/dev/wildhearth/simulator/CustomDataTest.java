@@ -466,11 +466,10 @@ class CustomDataTest {
         }
 
         @Override
-        public void readImage(
+        public Runnable readImage(
                 ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
             if (!query.resourceId().isChunk()) {
-                reader.readImage(query, minPosition, callback);
-                return;
+                return reader.readImage(query, minPosition, callback);
             }
             Duration delay = chunkReadDelay.dividedBy(2);
             Runnable read = () -> reader.readImage(query, minPosition, image -> {
@@ -478,6 +477,7 @@ class CustomDataTest {
                 context.loop().schedule(delay, () -> callback.accept(image));
             });
             var _ = readBarrier.thenRun(() -> context.loop().schedule(delay, read));
+            return () -> {};
         }
 
         @Override

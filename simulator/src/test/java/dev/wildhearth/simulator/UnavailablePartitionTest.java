@@ -78,11 +78,11 @@ class UnavailablePartitionTest {
     private static ResourceReader dropBanListReads(ResourceReader reader) {
         return new ResourceReader() {
             @Override
-            public void readImage(
+            public Runnable readImage(
                     ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
-                if (!query.resourceId().equals(MachineSuspensions.RESOURCE_ID)) {
-                    reader.readImage(query, minPosition, callback);
-                }
+                return query.resourceId().equals(MachineSuspensions.RESOURCE_ID)
+                        ? () -> {}
+                        : reader.readImage(query, minPosition, callback);
             }
 
             @Override

@@ -14,8 +14,8 @@ import java.util.OptionalLong;
 final class ReadVotes {
     private record Entry(NodeId store, ReadDigest digest) {}
 
-    /** A slow copy's digest can match one of several rounds ago. */
-    private static final int MAX_ENTRY_COUNT = 16;
+    /** A slow copy's digest can match one of up to 16 s ago, during which two others vote every 500 ms. */
+    private static final int MAX_ENTRY_COUNT = 64;
 
     private static final long MIN_WAIT_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -30,6 +30,7 @@ final class ReadVotes {
     private int roundNumber;
     private long roundStartNanos;
     private long roundStartPosition;
+    private long previousRoundStartPosition;
     private long maxPosition;
     /** When {@link #maxPosition} and {@link #roundStartPosition} were first reported. */
     private long maxPositionNanos;
@@ -47,8 +48,18 @@ final class ReadVotes {
         return roundNumber;
     }
 
-    /** Returns the parameters of the current round, unless it is the first. */
-    Optional<ReadProtocol.Recheck> getRecheck() {
+    /**
+     * Returns the parameters of the current round for {@code store}, unless it is the first. Copies that contradict each
+     * other end their rounds without a third one that lags. That one therefore answers at a position that they have passed.
+     */
+    Optional<ReadProtocol.Recheck> createRecheck(NodeId store) {
+        if (roundNumber > 0
+                && entries.stream()
+                        .noneMatch(entry ->
+                                entry.store().equals(store) && entry.digest().position() >= previousRoundStartPosition)
+                && hasContradiction()) {
+            return Optional.of(new ReadProtocol.Recheck(maxPosition, MAX_CHANGING_WAIT_NANOS, needsExactHash));
+        }
         return recheck;
     }
 
@@ -134,6 +145,7 @@ final class ReadVotes {
         }
         roundNumber++;
         roundStartNanos = nowNanos;
+        previousRoundStartPosition = roundStartPosition;
         roundStartPosition = maxPosition;
         roundStartPositionNanos = maxPositionNanos;
         roundVoters.clear();
@@ -146,6 +158,10 @@ final class ReadVotes {
                                 .distinct()
                                 .count()
                         > 1
-                && entries.stream().allMatch(entry -> countContradictions(entry.digest()) == 0);
+                && !hasContradiction();
+    }
+
+    private boolean hasContradiction() {
+        return entries.stream().anyMatch(entry -> countContradictions(entry.digest()) > 0);
     }
 }

@@ -11,8 +11,12 @@ public interface ResourceReader {
         void onRead(ResourceImage image, long position);
     }
 
-    /** Reads at {@code minPosition} or later. It retries until it succeeds, and never calls {@code callback} inside this call. */
-    void readImage(ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback);
+    /**
+     * Reads at {@code minPosition} or later. It retries until it succeeds, and never calls {@code callback} inside this call.
+     *
+     * @return an action that abandons the read, after which {@code callback} may or may not run
+     */
+    Runnable readImage(ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback);
 
     /** Like {@link #readImage}, for the state and all custom data, and a chunk's terrain if requested. */
     default void readResource(ResourceId resourceId, long minPosition, boolean includesTerrain, Callback callback) {

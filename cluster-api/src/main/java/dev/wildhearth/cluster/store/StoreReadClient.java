@@ -126,11 +126,17 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     }
 
     @Override
-    public void readImage(ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
-        submitCall(query, minPosition, (content, position) -> {
+    public Runnable readImage(
+            ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
+        PendingCall pending = submitCall(query, minPosition, (content, position) -> {
             var image = (ReadProtocol.Image) content;
             callback.accept(new ReadProtocol.Image(image.image(), image.omittedBytes(), position));
         });
+        // An active call keeps its slot, which limits the requests that a slow store has to answer.
+        return () -> {
+            pending.isAbandoned = true;
+            queuedCalls.get(pending.partition).remove(pending);
+        };
     }
 
     @Override
@@ -195,8 +201,10 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         };
     }
 
-    private void submitCall(ReadProtocol.Query query, long minPosition, ObjLongConsumer<Content> callback) {
-        enqueueCall(new PendingCall(++lastCallId, minPosition, query, query.getPartition(world), callback));
+    private PendingCall submitCall(ReadProtocol.Query query, long minPosition, ObjLongConsumer<Content> callback) {
+        var pending = new PendingCall(++lastCallId, minPosition, query, query.getPartition(world), callback);
+        enqueueCall(pending);
+        return pending;
     }
 
     private void enqueueCall(PendingCall pending) {
@@ -268,8 +276,12 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         pending.requests.add(new SentRequest(store, pending.votes.getRoundNumber(), needsContent, isHedge, nowNanos));
         store.outstandingCount++;
         pending.lastSendNanos = nowNanos;
-        store.unsentCalls.add(
-                new Call(pending.callId, pending.minPosition, pending.query, needsContent, pending.votes.getRecheck()));
+        store.unsentCalls.add(new Call(
+                pending.callId,
+                pending.minPosition,
+                pending.query,
+                needsContent,
+                pending.votes.createRecheck(store.connection.getPeer())));
         sendPacer.requestRun();
     }
 
@@ -430,7 +442,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         if (pending.requests.isEmpty() && nowNanos - pending.startNanos >= MAX_REFUSAL_BACKOFF_NANOS) {
             // Calls that find no majority must not block the partition's other resources.
             deactivateCall(pending);
-            enqueueCall(pending);
+            if (!pending.isAbandoned) {
+                enqueueCall(pending);
+            }
         } else {
             sendMissingRequests(pending, nowNanos);
         }
@@ -543,6 +557,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         Vote candidate;
 
         boolean hasAnsweredHedge;
+        boolean isAbandoned;
         long startNanos;
         long lastSendNanos;
 

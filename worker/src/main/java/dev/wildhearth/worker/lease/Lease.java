@@ -56,6 +56,10 @@ public final class Lease {
     boolean needsCustomData;
     boolean isReading;
 
+    /** Abandons the unanswered read. */
+    @Nullable
+    Runnable readCancellation;
+
     /** Present once a store has reported that the terrain cannot be generated. It is not read again under this lease. */
     Optional<String> terrainFailure = Optional.empty();
     /** A read that finished before the fence did, so that it is not yet known to be current. */

@@ -78,6 +78,15 @@ final class ResourceLoader {
         }
     }
 
+    /** Ignores late answers. While a partition is unavailable, the reads of released leases would otherwise accumulate. */
+    void abandonLease(Lease lease) {
+        lease.isAbandoned = true;
+        if (lease.readCancellation != null) {
+            lease.readCancellation.run();
+            lease.readCancellation = null;
+        }
+    }
+
     ReadProtocol.@Nullable Image takeDeferredImage(Lease lease) {
         ReadProtocol.Image image = lease.deferredImage;
         lease.deferredImage = null;
@@ -95,10 +104,12 @@ final class ResourceLoader {
                     needsTerrain && !lease.hasTerrain(),
                     lacksCustomData,
                     lease.resource != null && !lacksCustomData);
-            worker.resourceReader().readImage(query, Math.max(0, lease.minReadPosition), image -> {
-                lease.terrainFailure = lease.terrainFailure.or(() -> image.findTerrainFailure(query));
-                onRead(lease, image, query.isBlocksOnly());
-            });
+            lease.readCancellation = worker.resourceReader()
+                    .readImage(query, Math.max(0, lease.minReadPosition), image -> {
+                        lease.readCancellation = null;
+                        lease.terrainFailure = lease.terrainFailure.or(() -> image.findTerrainFailure(query));
+                        onRead(lease, image, query.isBlocksOnly());
+                    });
         }
     }
 

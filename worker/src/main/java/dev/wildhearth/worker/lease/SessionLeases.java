@@ -209,13 +209,13 @@ public final class SessionLeases {
 
     /** Ignores all late answers, because the session has ended. */
     public void abandonLeases() {
-        leases.values().forEach(lease -> lease.isAbandoned = true);
+        leases.values().forEach(loader::abandonLease);
         leases.clear();
     }
 
     private void discardCopy(Lease lease) {
         lease.isReleasePending = true;
-        lease.isAbandoned = true;
+        loader.abandonLease(lease);
         lease.resource = null;
         loader.takeDeferredImage(lease);
         cache.removeLease(lease);
