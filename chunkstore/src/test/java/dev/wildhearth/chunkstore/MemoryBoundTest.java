@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.log.LoadStep;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -55,6 +57,26 @@ class MemoryBoundTest {
 
         assertThat(store.getMetric("store_write_failures_total")).isPositive();
         assertThat(store.getMetric("store_cache_bytes")).isLessThan(VALUE_BYTES);
+    }
+
+    /** The disk completes 20 writes per second. That suffices for the feed, whose flushes combine records. */
+    @Test
+    @KnownBug(id = "hang-23", failure = "state of the replaying store")
+    void replayOvertakesContinuousLargeEdits() {
+        store.node.getDisk().setSyncDelay(Duration.ofMillis(50));
+        store.restartOn(interceptCalls(
+                store.rows, "writeChanges", _ -> store.node.getDisk().syncDirectory()));
+        editFirstChunk(50, false);
+        assertThat(store.getFlushedPosition()).isGreaterThan(cluster.log.getPosition() - 30);
+        store.node.crash();
+        editFirstChunk(50, true);
+
+        store.restartOn(store.rows);
+        editFirstChunk(300, true);
+
+        assertThat(store.server.getState()).as("state of the replaying store").isEqualTo(Server.State.SERVING);
+        assertThat(store.getMetric("store_replayed_records_total")).isPositive();
+        cluster.assertMatchesLog(store);
     }
 
     @Test
@@ -126,6 +148,18 @@ class MemoryBoundTest {
 
     private interface Interceptor {
         void onCall(Object[] arguments) throws IOException;
+    }
+
+    /** Commits 25 edits per second. The log keeps the last 40 if {@code truncatesLog}. */
+    private void editFirstChunk(int editCount, boolean truncatesLog) {
+        for (int count = 0; count < editCount; count++) {
+            cluster.log.commitEdit(
+                    chunkIds.getFirst(), new Mutation.SetCustomData("changing", new byte[20_000 + count]));
+            cluster.simulation.runFor(Duration.ofMillis(40));
+            if (truncatesLog) {
+                cluster.log.truncateTo(cluster.log.getPosition() - 40);
+            }
+        }
     }
 
     private static RowStore interceptCalls(RowStore rows, String methodName, Interceptor interceptor) {
