@@ -22,7 +22,7 @@ import { PredictedView } from "./predicted-view.js";
 import { QueryWindow, type QueryResult } from "./query-window.js";
 import { RequestPacer } from "./request-pacer.js";
 import { GatewayList, Standby, type ConnectToAddress } from "./redirects.js";
-import { isSamePosition, SpeedLimit } from "./speed-limit.js";
+import { computeDistance, isSamePosition, SpeedLimit } from "./speed-limit.js";
 import type { Connection, ConnectionHandler } from "./transport.js";
 import { copyPosition, WorldView, type Position } from "./world-view.js";
 
@@ -507,10 +507,13 @@ export class PlayerClient {
   }
 
   private sendQueries(): void {
-    const isGatewayAt = (position?: Position) =>
-      !position || !this.gatewayPosition || isSamePosition(this.gatewayPosition, position);
+    const { gatewayPosition, currentPosition } = this;
     const queries = this.queries.takeSendableQueries(
-      (origin) => origin.index <= this.passedIndex || isGatewayAt(origin.position) || isGatewayAt(this.currentPosition),
+      (origin) =>
+        origin.index <= this.passedIndex ||
+        !gatewayPosition ||
+        !currentPosition ||
+        computeDistance(gatewayPosition, currentPosition) <= computeDistance(origin.position, currentPosition),
     );
     for (const query of queries) this.sendFrame({ queries: [query] });
   }

@@ -163,3 +163,23 @@ test("sends a query after a paced move", async (context) => {
     [0, 1],
   );
 });
+
+test("sends a query while the gateway trails a moving player", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.advanceSeconds(1);
+  gateway.handler?.onOpen();
+  gateway.sendFrame({ welcome: { position: { x: 1, y: 2, z: 3 }, speedLimit: { perSecond: 20, burst: 60 } } });
+
+  gateway.client.moveTo({ x: 30, y: 2, z: 3 });
+  void gateway.client.sendQuery(1000, new Uint8Array());
+  for (let step = 1; step <= 4; step++) {
+    await gateway.advanceSeconds(1);
+    gateway.client.moveTo({ x: 30 + 20 * step, y: 2, z: 3 });
+  }
+
+  const frames = gateway.frames.filter((frame) => (frame.move?.x ?? 0) >= 30 || frame.queries.length > 0);
+  assert.deepEqual(
+    frames.slice(0, 2).map((frame) => frame.queries.length),
+    [0, 1],
+  );
+});

@@ -202,6 +202,12 @@ final class PlayerPath {
         return Objects.equals(gatewayPosition, waypoint.position());
     }
 
+    /** Returns whether the gateway's position is at least as near to the current waypoint as {@code waypoint} is. */
+    boolean hasGatewayPassed(Waypoint waypoint) {
+        Position end = requireNonNull(current).position();
+        return computeDistance(requireNonNull(gatewayPosition), end) <= computeDistance(waypoint.position(), end);
+    }
+
     /** Returns the next move toward {@code destination}, which the caller must send, or null if it must wait. */
     @Nullable
     Position takeMove(Waypoint destination) {

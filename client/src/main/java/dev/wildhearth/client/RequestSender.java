@@ -86,9 +86,7 @@ final class RequestSender {
 
     /** Returns whether the gateway has the player at {@code waypoint}, or at a later one. Requires a login. */
     boolean hasSentMovesUpTo(PlayerPath.Waypoint waypoint) {
-        return waypoint.index() <= passedIndex
-                || path.isGatewayAt(waypoint)
-                || path.isGatewayAt(requireNonNull(path.getCurrent()));
+        return waypoint.index() <= passedIndex || path.hasGatewayPassed(waypoint);
     }
 
     void scheduleFlush() {

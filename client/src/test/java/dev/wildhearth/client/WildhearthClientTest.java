@@ -74,7 +74,23 @@ class WildhearthClientTest {
     }
 
     @Test
-    void sendsQueryAfterPacedMove() {
+    void sendsQueryWhileGatewayTrailsMovingPlayer() {
+        reconnectWithSpeedLimit();
+
+        client.moveTo(Actions.createPosition(22, 0, 0));
+        var _ = client.queryAsync(1000, ByteString.EMPTY);
+        for (int step = 1; step <= 30; step++) {
+            network.advanceTime(Duration.ofMillis(100));
+            client.moveTo(Actions.createPosition(22 + 2 * step, 0, 0));
+        }
+
+        assertThat(connection.frames)
+                .filteredOn(frame -> frame.getMove().getX() >= 22 || frame.getQueriesCount() > 0)
+                .map(ClientFrame::getQueriesCount)
+                .startsWith(0, 1);
+    }
+
+    private void reconnectWithSpeedLimit() {
         connection.handler.onClose("reset");
         connection = network.waitForConnection();
         connection.handler.onOpen();
@@ -85,6 +101,11 @@ class WildhearthClientTest {
                         .setLastSequenceNumber(LAST_SEQUENCE_NUMBER)
                         .addFeatures(Feature.QUERIES)
                         .setSpeedLimit(RateLimit.newBuilder().setPerSecond(20).setBurst(60))));
+    }
+
+    @Test
+    void sendsQueryAfterPacedMove() {
+        reconnectWithSpeedLimit();
         Position target = Actions.createPosition(20, 0, 0);
 
         client.moveTo(target);
