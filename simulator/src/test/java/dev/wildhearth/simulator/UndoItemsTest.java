@@ -275,6 +275,70 @@ class UndoItemsTest {
         assertThat(world.countItems(chest, GOLD)).isEqualTo(40);
     }
 
+    /** With equal bids, the escrow has no net change. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 30})
+    void takesNoLaterPaymentOfAnEscrowThatHasRefundedTheStolenItems(int bidCount) {
+        ItemStack stolenBid = ItemStack.of(GOLD, 20);
+        ItemStack honestBid = ItemStack.of(GOLD, bidCount);
+        world.grantItems(ADMIN_ID, GOLD, bidCount);
+        world.saveEdit(
+                ADMIN_ID,
+                transaction ->
+                        transaction.createRecord("auction").createContainer("escrow", new ContainerSpec(1, 64, 0)));
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.giveGold(THIEF_ID, CUSTOMER_ID, 20);
+        world.saveEdit(
+                CUSTOMER_ID,
+                transaction -> transaction
+                        .getActorInventory()
+                        .moveItems(stolenBid, transaction.getRecord("auction").getContainer("escrow")));
+        world.saveEdit(ADMIN_ID, transaction -> {
+            Inventory escrow = transaction.getRecord("auction").getContainer("escrow");
+            escrow.moveItems(stolenBid, transaction.getInventory(CUSTOMER_ID));
+            transaction.getActorInventory().moveItems(honestBid, escrow);
+        });
+        world.saveEdit(
+                ADMIN_ID,
+                transaction -> transaction
+                        .getRecord("auction")
+                        .getContainer("escrow")
+                        .moveItems(honestBid, transaction.getInventory(HOLDER_ID)));
+        world.consumeItems(CUSTOMER_ID, GOLD, 20);
+
+        world.revertThief();
+
+        assertThat(world.countItems(HOLDER_ID, GOLD)).isEqualTo(bidCount);
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(40);
+    }
+
+    @Test
+    void followsItemsThroughContainerThatAnotherPlayerHasReplaced() {
+        BlockPosition middleChest = ScriptedWorld.createPosition(8);
+        BlockPosition lastChest = ScriptedWorld.createPosition(9);
+        world.saveEdit(HOLDER_ID, transaction -> {
+            for (BlockPosition position : List.of(middleChest, lastChest)) {
+                transaction.setBlock(position, STONE);
+                transaction.createContainer(position, new ContainerSpec(4, 64, HOLDER_ID));
+            }
+        });
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.saveEdit(HOLDER_ID, transaction -> {
+            transaction.getInventory(THIEF_ID).moveItems(ItemStack.of(GOLD, 20), transaction.getContainer(middleChest));
+            transaction
+                    .getContainer(middleChest)
+                    .moveItems(ItemStack.of(GOLD, 20), transaction.getContainer(lastChest));
+        });
+        world.saveEdit(HOLDER_ID, transaction -> transaction.removeContainer(middleChest));
+        world.saveEdit(
+                CUSTOMER_ID,
+                transaction -> transaction.createContainer(middleChest, new ContainerSpec(4, 64, CUSTOMER_ID)));
+
+        world.revertThief();
+
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
     /** Equal payments do not show who received the stolen one. */
     @ParameterizedTest
     @CsvSource({"30, 20", "10, 20", "20, 0"})

@@ -28,6 +28,11 @@ final class SlotTotals {
                 .toList();
     }
 
+    /** Returns the holdings from which the edit removed items, and to which it added some. */
+    Stream<Holding> streamExchangingHoldings() {
+        return removedCounts.keySet().stream().filter(addedCounts::containsKey);
+    }
+
     boolean isOnlySender(Holding sender) {
         return streamHoldings(removedCounts, sender).allMatch(sender::equals);
     }

@@ -13,14 +13,18 @@ import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Holding;
 import dev.wildhearth.world.undo.Location;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,7 @@ final class TransferLog {
     private final long startPosition;
 
     private final Map<Holding, List<Transfer>> withdrawalsByHolding = new HashMap<>();
+    private final Map<Holding, NavigableMap<Long, EditId>> escrowExchangesByHolding = new HashMap<>();
     private final Map<EditId, List<Transfer>> depositsByEdit = new HashMap<>();
     private final Map<EditId, SlotTotals> slotTotalsByEdit = new HashMap<>();
     private final Map<ResourceId, Map<Integer, Container>> containersByResource = new HashMap<>();
@@ -84,6 +89,22 @@ final class TransferLog {
     /** Returns the withdrawals from {@code holding}, oldest first. */
     List<Transfer> listWithdrawals(Holding holding) {
         return getOrRequest(withdrawalsByHolding, holding, unreadHoldings, List.of());
+    }
+
+    /**
+     * Returns the first version after {@code version} that both removed and added items of the escrow {@code holding},
+     * or {@code Long.MAX_VALUE}. Net counts hide that removal, so later withdrawals may be those of other items.
+     */
+    long findExchangeVersion(Holding holding, long version, Predicate<EditId> isIgnored) {
+        return escrowExchangesByHolding
+                .getOrDefault(holding, Collections.emptyNavigableMap())
+                .tailMap(version, false)
+                .entrySet()
+                .stream()
+                .filter(exchange -> !isIgnored.test(exchange.getValue()))
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     List<Transfer> listDeposits(EditId editId) {
@@ -139,9 +160,9 @@ final class TransferLog {
             return false;
         }
         var ownerIds = new HashSet<Long>();
-        for (Holding recipient : recipients) {
-            Container container = findContainer(recipient);
-            if (container != null && container.getSpec().ownerId() != ContainerSpec.NO_OWNER) {
+        for (Transfer deposit : listDeposits(editId)) {
+            Container container = recipients.contains(deposit.holding()) ? findContainer(deposit.holding()) : null;
+            if (container != null && !isReplaced(deposit) && container.getSpec().ownerId() != ContainerSpec.NO_OWNER) {
                 ownerIds.add(container.getSpec().ownerId());
             }
         }
@@ -170,6 +191,15 @@ final class TransferLog {
                         .add(createTransfer(editId, delta, holding, addedCount));
             }
         });
+        if (delta.resourceId().isNamedRecord() || (delta.resourceId().isChunk() && writesData(delta))) {
+            var totals = new SlotTotals();
+            totals.addDelta(delta);
+            totals.streamExchangingHoldings()
+                    .filter(unreadHoldings::contains)
+                    .forEach(holding -> escrowExchangesByHolding
+                            .computeIfAbsent(holding, _ -> new TreeMap<>())
+                            .put(delta.version(), editId));
+        }
         DeltaEffects.computeEffects(delta, Mutation.SetContainer.class::isInstance)
                 .locations()
                 .forEach((location, values) -> {
@@ -195,12 +225,16 @@ final class TransferLog {
             }
         });
         requireNonNull(slotTotalsByEdit.get(editId)).addDelta(delta);
-        if (delta.mutations().stream()
-                .filter(mutation ->
-                        mutation instanceof Mutation.SetCustomData || mutation instanceof Mutation.SetBlockData)
-                .anyMatch(selection::revertsMutation)) {
+        if (writesData(delta)) {
             dataWriterIds.add(editId);
         }
+    }
+
+    private boolean writesData(ResourceDelta delta) {
+        return delta.mutations().stream()
+                .filter(mutation ->
+                        mutation instanceof Mutation.SetCustomData || mutation instanceof Mutation.SetBlockData)
+                .anyMatch(selection::revertsMutation);
     }
 
     private Transfer createTransfer(EditId editId, ResourceDelta delta, Holding holding, long addedCount) {

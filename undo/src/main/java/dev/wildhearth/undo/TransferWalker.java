@@ -56,7 +56,7 @@ final class TransferWalker {
         }
         NavigableMap<Long, Transfer> withdrawals = unusedWithdrawals
                 .computeIfAbsent(holder, this::indexWithdrawals)
-                .tailMap(version, false);
+                .subMap(version, false, log.findExchangeVersion(holder, version, isIgnored), true);
         long remainingCount = count;
         while (remainingCount > 0 && !withdrawals.isEmpty()) {
             Transfer withdrawal = withdrawals.sequencedValues().getFirst();
