@@ -295,6 +295,18 @@ class DeploymentFaultsIT {
     }
 
     @Test
+    void startsRolloutOfDeployedVersionAndKeepsPreviousVersion() throws IOException {
+        deployVersion("first");
+        var fetcher = new PluginFetcher(cluster.getCluster());
+        PluginRollout first = fetcher.fetchRollout(FETCH_TIMEOUT);
+
+        cluster.runCommand("plugins deploy", "--from", root.resolve("first")).assertSuccess();
+
+        assertThat(fetcher.fetchRollout(FETCH_TIMEOUT))
+                .isEqualTo(new PluginRollout(first.number() + 1, first.version(), first.previousVersion(), List.of()));
+    }
+
+    @Test
     void reportsDeploymentWithoutLockLeader() throws IOException {
         deployVersion("first");
         waitForWitnessedRollout(1);

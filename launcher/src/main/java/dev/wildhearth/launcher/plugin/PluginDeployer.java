@@ -99,8 +99,10 @@ public final class PluginDeployer implements AutoCloseable {
         quorum.storeVersion(version);
         // A previous version that is lost or damaged must not prevent its replacement.
         var _ = quorum.tryStoreVersion(previousVersion);
-        long number = version.equals(current.version()) ? current.number() : current.number() + 1;
-        var request = new PlacementProtocol.ActivatePlugins(number, version, previousVersion);
+        // The deployed version gets a new rollout too, because that ends its rules' suspensions.
+        long number = current.number() + 1;
+        var request = new PlacementProtocol.ActivatePlugins(
+                number, version, version.equals(current.version()) ? current.previousVersion() : previousVersion);
         Polling.waitUntil(
                 () -> {
                     PluginRollout rollout = fetchRollout();
