@@ -9,14 +9,18 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -25,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares the audit records that copies have fetched from a peer with those of all peers. A record, or its absence, is
  * confirmed if two confirmed copies agree with it, or all peers do and none has disputed it. Once all peers have answered,
- * any other is disputed. A record that two confirmed copies outvote is first replaced with theirs.
+ * any other is disputed. A record, or a link between blocks, that two confirmed copies outvote is first corrected.
  */
 final class AuditConfirmer implements PartitionTable.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(AuditConfirmer.class);
@@ -282,10 +286,11 @@ final class AuditConfirmer implements PartitionTable.Listener {
                         .filter(position -> position <= endPosition && !isConfirmed(position))
                         .sorted()
                         .toArray();
-                if (hasAllPages || disputedPositions.length == 0) {
+                if (hasAllPages || (disputedPositions.length == 0 && !hasOwnGap())) {
                     isFinished = true;
                     Runnable finishPage = () -> job.finishPage(this, endPosition, disputedPositions);
                     findCorrection(disputedPositions)
+                            .or(() -> findBlockCorrection(disputedPositions, endPosition))
                             .ifPresentOrElse(request -> job.correctPage(request, range, finishPage), finishPage);
                     return;
                 }
@@ -307,11 +312,43 @@ final class AuditConfirmer implements PartitionTable.Listener {
                     }
                 }
                 if (!positions.isEmpty()) {
-                    return Optional.of(
-                            new AuditCorrector.Request(job.partition, range.table(), entry.getKey(), positions));
+                    return Optional.of(new AuditCorrector.Request(
+                            job.partition, range.table(), entry.getKey(), positions, Set.of(), positions.last()));
                 }
             }
             return Optional.empty();
+        }
+
+        /** Selects the surplus records and the gap of the local page, if two confirmed peers have neither. */
+        private Optional<AuditCorrector.Request> findBlockCorrection(long[] disputedPositions, long endPosition) {
+            Set<Long> surplusPositions = Arrays.stream(disputedPositions)
+                    .filter(position -> ownPage.containsRecord(position)
+                            && findMajorityPeer(page -> page.getState(position) == State.CONFIRMED
+                                            && page.missingPosition() < position
+                                            && !page.containsRecord(position))
+                                    .isPresent())
+                    .boxed()
+                    .collect(Collectors.toSet());
+            long missingPosition = ownPage.missingPosition();
+            return findMajorityPeer(page -> page.ranges().isEmpty()
+                            && (!surplusPositions.isEmpty()
+                                    || (hasOwnGap() && page.missingPosition() < missingPosition)))
+                    .map(peer -> new AuditCorrector.Request(
+                            job.partition, range.table(), peer, Set.of(), surplusPositions, endPosition));
+        }
+
+        /** Returns the first peer whose page meets {@code condition}, provided that enough pages do. */
+        private Optional<NodeId> findMajorityPeer(Predicate<AuditDigests> condition) {
+            List<NodeId> matchingPeers = peerPages.entrySet().stream()
+                    .filter(entry -> condition.test(entry.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            return matchingPeers.stream().findFirst().filter(_ -> matchingPeers.size() >= REQUIRED_CONFIRMATION_COUNT);
+        }
+
+        private boolean hasOwnGap() {
+            return ownPage.missingPosition()
+                    > Math.max(range.afterPosition(), job.partition.auditTrail.getTrimmedPosition(range.table()));
         }
 
         private boolean hasMajorityRecord(AuditDigests page, long position) {

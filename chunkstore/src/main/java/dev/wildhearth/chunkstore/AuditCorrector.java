@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -8,8 +9,9 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -23,8 +25,17 @@ final class AuditCorrector {
         FAILED
     }
 
-    /** Selects the records of {@code table} at {@code positions}, which is not empty, as {@code source} has them. */
-    record Request(Partition partition, Table table, NodeId source, NavigableSet<Long> positions) {}
+    /**
+     * Selects the records of {@code table} at {@code positions} as {@code source} has them. Without any, the blocks up to {@code
+     * endPosition} instead lose their records at {@code surplusPositions}, and the gaps that the source's chain does not have.
+     */
+    record Request(
+            Partition partition,
+            Table table,
+            NodeId source,
+            Set<Long> positions,
+            Set<Long> surplusPositions,
+            long endPosition) {}
 
     private final StoreContext context;
     private final PeerClient client;
@@ -42,7 +53,7 @@ final class AuditCorrector {
     }
 
     private void fetchPage(Request request, long afterPosition, Result previousResult, Consumer<Result> callback) {
-        if (afterPosition >= request.positions().last()) {
+        if (afterPosition >= request.endPosition()) {
             callback.accept(previousResult);
             return;
         }
@@ -53,12 +64,16 @@ final class AuditCorrector {
                 callback.accept(Result.FAILED);
             } else if (response instanceof PeerProtocol.Records page && page.endPosition() > afterPosition) {
                 context.storage()
-                        .submitWrite(rows -> writeRecords(rows, request, afterPosition, page.records()), isChanged -> {
-                            // An older snapshot would return the replaced records as confirmed ones.
-                            snapshots.releaseScanSnapshots(partition);
-                            Result result = isChanged.orElse(false) ? Result.CHANGED : previousResult;
-                            fetchPage(request, page.endPosition(), result, callback);
-                        });
+                        .submitWrite(
+                                rows -> request.positions().isEmpty()
+                                        ? rewriteBlocks(rows, request, afterPosition, page.records())
+                                        : writeRecords(rows, request, afterPosition, page.records()),
+                                isChanged -> {
+                                    // An older snapshot would return the replaced records as confirmed ones.
+                                    snapshots.releaseScanSnapshots(partition);
+                                    Result result = isChanged.orElse(false) ? Result.CHANGED : previousResult;
+                                    fetchPage(request, page.endPosition(), result, callback);
+                                });
             } else if (response instanceof PeerProtocol.BrokenTrail(long missingPosition)
                     && missingPosition > afterPosition) {
                 fetchPage(request, missingPosition, previousResult, callback);
@@ -93,9 +108,52 @@ final class AuditCorrector {
             }
             previousPosition = position;
         }
+        return writeBlocks(rows, request, changes);
+    }
+
+    /** Like {@link #writeRecords}, for a request without positions. A block keeps its last record, which is its key. */
+    private static boolean rewriteBlocks(RowStore rows, Request request, long afterPosition, List<AuditRecord> records)
+            throws IOException {
+        var changes = new TreeMap<Long, AuditBlock>();
+        long previousPosition = afterPosition;
+        long lastKey = afterPosition;
+        for (AuditRecord record : records) {
+            long position = record.position();
+            if (position > lastKey && position <= request.endPosition()) {
+                for (Row row : rows.scanRows(request.table(), request.partition().index, position, 1)) {
+                    lastKey = row.key();
+                    AuditBlock block = AuditBlock.tryDecode(row)
+                            .filter(AuditBlock::isLinked)
+                            .orElse(null);
+                    if (block != null) {
+                        List<AuditRecord> keptRecords = block.records().stream()
+                                .filter(kept -> kept.position() == row.key()
+                                        || !request.surplusPositions().contains(kept.position()))
+                                .toList();
+                        var newBlock = new AuditBlock(
+                                keptRecords.getFirst().position() == position
+                                        ? Math.min(block.previousPosition(), previousPosition)
+                                        : block.previousPosition(),
+                                keptRecords);
+                        if (!newBlock.equals(block)) {
+                            changes.put(row.key(), newBlock);
+                        }
+                    }
+                }
+            }
+            previousPosition = position;
+        }
+        return writeBlocks(rows, request, changes);
+    }
+
+    private static boolean writeBlocks(RowStore rows, Request request, Map<Long, AuditBlock> changes)
+            throws IOException {
         rows.writeChanges(changes.entrySet().stream()
                 .<RowChange>map(entry -> new RowChange.Put(
-                        request.table(), index, entry.getKey(), entry.getValue().encode()))
+                        request.table(),
+                        request.partition().index,
+                        entry.getKey(),
+                        entry.getValue().encode()))
                 .toList());
         return !changes.isEmpty();
     }

@@ -14,7 +14,7 @@ import java.util.List;
 /** Requests between chunk stores. Each gets one response, in order. */
 final class PeerProtocol {
     static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-peer", 5, Request.class, Response.class, Role.CHUNKSTORE);
+            Protocol.of("store-peer", 6, Request.class, Response.class, Role.CHUNKSTORE);
 
     private PeerProtocol() {}
 

@@ -25,12 +25,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -375,6 +377,28 @@ class MajorityAuditTest {
         assertThat(scanRecords()).isEqualTo(expectedRecords);
     }
 
+    /** The records are at positions 3 to 12, and the only block follows position 0. */
+    @ParameterizedTest
+    @CsvSource({"2, 3", "8, 3", "64, 3", "0, 2", "1, 2"})
+    void moveCorrectsWrongLinkOrPositionOfItsSource(long previousPosition, long firstPosition) throws IOException {
+        cluster.log.appendMarker();
+        cluster.log.appendMarker();
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+        rewriteFirstBlock(cluster.stores.getFirst(), block -> {
+            var records = new ArrayList<>(block.records());
+            AuditRecord record = records.getFirst();
+            records.set(0, new AuditRecord(firstPosition, record.wallClockMillis(), record.deltas()));
+            return new AuditBlock(previousPosition, records);
+        });
+
+        startMoveFromFirstStore();
+        finishMove();
+
+        assertThat(scanRecords()).isEqualTo(expectedRecords);
+        assertThat(readChanges().trimmedPosition()).isZero();
+    }
+
     @Test
     void moveKeepsRecordsIfTheDecidingStoreRestarts() throws IOException {
         commitEdits();
@@ -543,25 +567,31 @@ class MajorityAuditTest {
     }
 
     private static void writeWrongBlock(Store store, WrongBlock kind) throws IOException {
+        rewriteFirstBlock(store, block -> {
+            var records = new ArrayList<>(block.records());
+            AuditRecord record = records.get(1);
+            switch (kind) {
+                case ALTERED_DELTA ->
+                    records.set(
+                            1,
+                            new AuditRecord(
+                                    record.position(),
+                                    record.wallClockMillis(),
+                                    records.getFirst().deltas()));
+                case ALTERED_TIME ->
+                    records.set(1, new AuditRecord(record.position(), record.wallClockMillis() + 1, record.deltas()));
+                case MISSING_RECORD -> records.remove(1);
+                case MISSING_BLOCK -> records.clear();
+            }
+            return new AuditBlock(block.previousPosition(), records);
+        });
+    }
+
+    private static void rewriteFirstBlock(Store store, UnaryOperator<AuditBlock> change) throws IOException {
         store.node.crash();
         Row row = store.rows.scanRows(Table.MACHINE_AUDIT, PARTITION, 0, 1).getFirst();
-        AuditBlock block = AuditBlock.decode(row.value());
-        var records = new ArrayList<>(block.records());
-        AuditRecord record = records.get(1);
-        switch (kind) {
-            case ALTERED_DELTA ->
-                records.set(
-                        1,
-                        new AuditRecord(
-                                record.position(),
-                                record.wallClockMillis(),
-                                records.getFirst().deltas()));
-            case ALTERED_TIME ->
-                records.set(1, new AuditRecord(record.position(), record.wallClockMillis() + 1, record.deltas()));
-            case MISSING_RECORD -> records.remove(1);
-            case MISSING_BLOCK -> records.clear();
-        }
-        byte[] value = records.isEmpty() ? new byte[0] : new AuditBlock(block.previousPosition(), records).encode();
+        AuditBlock block = change.apply(AuditBlock.decode(row.value()));
+        byte[] value = block.records().isEmpty() ? new byte[0] : block.encode();
         store.rows.writeChanges(List.of(new RowChange.Put(Table.MACHINE_AUDIT, PARTITION, row.key(), value)));
         store.restartOn(store.rows);
         store.waitUntilServing();

@@ -15,9 +15,11 @@ import java.util.stream.Stream;
  *
  * @param positions ascending; one for each element of {@code hashes}
  * @param endPosition the position up to which the page has searched
+ * @param missingPosition the end of the page's last gap, or else the position up to which the chain is trimmed
  * @param ranges the parts of the page that are not confirmed
  */
-public record AuditDigests(long[] positions, long[] hashes, long endPosition, List<AuditStatus.Range> ranges) {
+public record AuditDigests(
+        long[] positions, long[] hashes, long endPosition, long missingPosition, List<AuditStatus.Range> ranges) {
     private static final int PAGE_BYTES = 512 << 10;
 
     /** Blocks. */
@@ -37,6 +39,7 @@ public record AuditDigests(long[] positions, long[] hashes, long endPosition, Li
                         .mapToLong(record -> hasher.hashRow(record.wallClockMillis(), record.deltas()))
                         .toArray(),
                 page.endPosition(),
+                page.missingPosition(),
                 Stream.concat(ranges.stream(), initialRanges.stream())
                         .distinct()
                         .filter(range ->
