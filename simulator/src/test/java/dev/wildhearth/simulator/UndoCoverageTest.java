@@ -9,21 +9,29 @@ import static dev.wildhearth.simulator.ScriptedWorld.createPosition;
 import static dev.wildhearth.simulator.ScriptedWorld.createPump;
 import static dev.wildhearth.world.NaturalBlocks.AIR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.wildhearth.chunkstore.ChunkStoreSettings;
+import dev.wildhearth.commitlog.CommitLogSettings;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import dev.wildhearth.world.undo.Conflict;
+import dev.wildhearth.world.undo.JournalEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Undos of a range of which the audit trail lacks a part. */
@@ -85,6 +93,97 @@ class UndoCoverageTest {
             assertThat(undo.previewEdits(world.selectChunk(WALL), _ -> {}).trimmedUntil())
                     .isNotNull();
         }
+    }
+
+    @Test
+    void revertsNothingBeforeUnconfirmedRecords() {
+        try (var world = new ScriptedWorld(createOutageSettings())) {
+            BlockPosition chest = world.createChest(4, GOLD, 10);
+            BlockPosition targetChest = world.createChest(findXInOtherPartition(world, chest), GOLD, 0);
+            world.withdrawItems(THIEF_ID, chest, GOLD, 10);
+            ClusterNode stoppedStore = runWithUnconfirmedRecords(world, () -> {
+                world.depositItems(THIEF_ID, targetChest, GOLD, 6);
+                // The log drops these records, and the second store fetches them from a peer.
+                world.saveEdit(
+                        ADMIN_ID,
+                        transaction -> transaction.getChunkData(targetChest).setValue("padding", new byte[200_000]));
+            });
+
+            Throwable failure = catchThrowable(world::revertThief);
+            stoppedStore.ensureRunning();
+            world.cluster.servers.waitUntilReplicated();
+            world.cluster.runMillis(30_000);
+            world.revertThief();
+
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
+            assertThat(failure).isInstanceOf(UndoException.class).hasMessageContaining("unavailable store");
+        }
+    }
+
+    @Test
+    void revertsEditsAfterUnconfirmedRecords() {
+        try (var world = new ScriptedWorld(createOutageSettings())) {
+            BlockPosition chest = world.createChest(4, GOLD, 10);
+            runWithUnconfirmedRecords(
+                    world,
+                    () -> world.saveEdit(
+                            ADMIN_ID,
+                            transaction -> transaction.getChunkData(chest).setValue("padding", new byte[200_000])));
+            world.withdrawItems(THIEF_ID, chest, GOLD, 10);
+
+            assertThat(world.revertThief().trimmedUntil()).isNotNull();
+
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void revertsEditsBeforeDeletedRecordsWhileAStoreIsDown() {
+        try (var world = new ScriptedWorld(createSettings())) {
+            BlockPosition chest = world.createChest(20, GOLD, 10);
+            world.withdrawItems(THIEF_ID, chest, GOLD, 10);
+            evictMachineSteps(world);
+            world.cluster.servers.getNodes(Role.CHUNKSTORE).getFirst().crashProcess();
+
+            assertThat(world.revertThief().trimmedUntil()).isNotNull();
+
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
+        }
+    }
+
+    /** Runs {@code edits} while one store is down, and restarts it after another has crashed. Returns the latter. */
+    private static ClusterNode runWithUnconfirmedRecords(ScriptedWorld world, Runnable edits) {
+        List<ClusterNode> stores = world.cluster.servers.getNodes(Role.CHUNKSTORE);
+        world.cluster.runMillis(5000);
+        stores.get(1).crashProcess();
+        edits.run();
+        world.cluster.runMillis(10_000);
+        stores.get(2).crashProcess();
+        stores.get(1).ensureRunning();
+        world.cluster.runMillis(10_000);
+        return stores.get(2);
+    }
+
+    /** Returns the x of a chunk whose partition has neither {@code position}, the thief nor the undo journal. */
+    private static int findXInOtherPartition(ScriptedWorld world, BlockPosition position) {
+        WorldSettings settings = world.cluster.servers.getSettings().world();
+        List<Integer> excludedPartitions = Stream.of(
+                        position.getChunkId(), ResourceId.ofPlayer(THIEF_ID), JournalEntry.RESOURCE_ID)
+                .map(settings::getPartition)
+                .toList();
+        return IntStream.range(1, 8)
+                .map(index -> 128 * index + 4)
+                .filter(x -> !excludedPartitions.contains(
+                        settings.getPartition(createPosition(x).getChunkId())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static SimulationSettings createOutageSettings() {
+        CommitLogSettings defaults = SimulationSettings.DEFAULTS.commitLog();
+        return createSettings(SimulationSettings.DEFAULTS.world(), SimulationSettings.DEFAULTS.chunkStore())
+                .withCommitLog(new CommitLogSettings(
+                        64 << 10, defaults.storeReplacementTimeout(), defaults.maxConcurrentMoves()));
     }
 
     private static Optional<String> findTrimmedUntil(ScriptedWorld world, UndoSelection selection) {

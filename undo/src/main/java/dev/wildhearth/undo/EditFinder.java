@@ -54,7 +54,15 @@ final class EditFinder {
                 this::addDelta);
         edits.values().removeIf(edit -> edit.deltas().values().stream().noneMatch(this::hasRevertedMutation));
         coverage.trimmedUntilMillis().ifPresent(history.onTrimming()::accept);
-        return RecordedEdit.sortByExecution(edits.values());
+        List<RecordedEdit> sortedEdits = RecordedEdit.sortByExecution(edits.values());
+        if (!sortedEdits.isEmpty()) {
+            history.clients()
+                    .requireConfirmedRecords(
+                            coverage,
+                            query.filter(),
+                            sortedEdits.getFirst().id().position());
+        }
+        return sortedEdits;
     }
 
     /** An outcome, a quota total or a scheduled block update does not change a selected resource's contents. */

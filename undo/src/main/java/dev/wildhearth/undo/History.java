@@ -35,11 +35,13 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
         for (int index = 0; index < positions.length; index += MAX_QUERY_POSITIONS) {
             AuditQuery query = AuditQuery.ofBatches(
                     Arrays.copyOfRange(positions, index, Math.min(positions.length, index + MAX_QUERY_POSITIONS)));
-            clients.scanAuditTrail(query.withFilter(filter), phase, onProgress, (editId, delta) -> {
-                if (editIds.contains(editId)) {
-                    consumer.accept(editId, delta);
-                }
-            });
+            AuditScan.Coverage coverage =
+                    clients.scanAuditTrail(query.withFilter(filter), phase, onProgress, (editId, delta) -> {
+                        if (editIds.contains(editId)) {
+                            consumer.accept(editId, delta);
+                        }
+                    });
+            clients.requireConfirmedRecords(coverage, filter, positions[index]);
         }
     }
 

@@ -10,6 +10,7 @@ import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
+import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.cluster.store.StoreAdminClient;
@@ -164,6 +165,35 @@ public final class UndoClients implements UndoTarget {
                 onProgress.accept(new UndoProgress(phase, completedPartitionCount, partitionCount));
             }
         }));
+    }
+
+    /**
+     * Fails if a scan with {@code filter} has omitted records from {@code startPosition} only until a store returns. An
+     * undo would revert older edits before theirs, which a later undo cannot correct.
+     */
+    void requireConfirmedRecords(AuditScan.Coverage coverage, DeltaFilter filter, long startPosition) {
+        coverage.missingPositions().forEach((partition, position) -> {
+            AuditQuery query = AuditQuery.ofPositions(position - 1, position).withFilter(filter);
+            if (position >= startPosition && awaitResult(callOnLoop(() -> checkUnconfirmedRecord(partition, query)))) {
+                throw new UndoException("only an unavailable store can confirm audit records that the undo needs; check"
+                        + " `cluster status`, and run the command again once it has returned: partition=" + partition);
+            }
+        });
+    }
+
+    /** Completes with whether a copy does not answer, and no other has lost the record at the end of {@code query}. */
+    private CompletableFuture<Boolean> checkUnconfirmedRecord(int partition, AuditQuery query) {
+        var result = new CompletableFuture<Boolean>();
+        CompletableFuture<?>[] reads = partitionView.getServingStores(partition).stream()
+                .map(store -> stores.readAuditTrail(store, partition, query, _ -> {})
+                        .thenAccept(trimmedPosition -> {
+                            if (trimmedPosition >= query.endPosition()) {
+                                result.complete(false);
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(reads).whenComplete((_, failure) -> result.complete(failure != null));
+        return result;
     }
 
     private <T> T callOnLoop(Supplier<T> task) {

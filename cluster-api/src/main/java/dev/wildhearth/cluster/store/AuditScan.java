@@ -2,7 +2,9 @@ package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.WorldSettings;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -24,8 +26,10 @@ public final class AuditScan {
      *
      * @param trimmedPosition matches up to this position may be missing, or 0
      * @param trimmedUntilMillis the time after which the result is complete; empty if all of it is
+     * @param missingPositions by incomplete partition, the position up to which its matches may be missing
      */
-    public record Coverage(long trimmedPosition, Optional<Long> trimmedUntilMillis) {}
+    public record Coverage(
+            long trimmedPosition, Optional<Long> trimmedUntilMillis, Map<Integer, Long> missingPositions) {}
 
     private final EventLoop loop;
     private final StoreAdminClient stores;
@@ -34,6 +38,7 @@ public final class AuditScan {
     private final WorldSettings world;
     private final int[] partitions;
     private final CompletableFuture<Coverage> result = new CompletableFuture<>();
+    private final Map<Integer, Long> missingPositions = new TreeMap<>();
 
     private int startedCount;
     private int completedCount;
@@ -79,6 +84,7 @@ public final class AuditScan {
     }
 
     private void recordTrimming(int partition, long missingPosition) {
+        missingPositions.put(partition, missingPosition);
         if (missingPosition > trimmedPosition) {
             trimmedPosition = missingPosition;
             trimmedPartition = partition;
@@ -90,7 +96,7 @@ public final class AuditScan {
         if (++completedCount < partitions.length) {
             startNextPartition();
         } else if (trimmedPosition == 0) {
-            result.complete(new Coverage(0, Optional.empty()));
+            result.complete(new Coverage(0, Optional.empty(), missingPositions));
         } else {
             findRecordBeforeRange(0);
         }
@@ -108,7 +114,7 @@ public final class AuditScan {
             if (page.records().isEmpty()) {
                 findRecordBeforeRange(probedCount + 1);
             } else {
-                result.complete(new Coverage(trimmedPosition, Optional.empty()));
+                result.complete(new Coverage(trimmedPosition, Optional.empty(), missingPositions));
             }
         });
     }
@@ -118,7 +124,7 @@ public final class AuditScan {
             long oldestMillis = page.records().isEmpty()
                     ? loop.getWallClockMillis()
                     : page.records().getFirst().wallClockMillis();
-            result.complete(new Coverage(trimmedPosition, Optional.of(oldestMillis)));
+            result.complete(new Coverage(trimmedPosition, Optional.of(oldestMillis), missingPositions));
         });
     }
 
