@@ -11,9 +11,11 @@ import static dev.wildhearth.world.NaturalBlocks.AIR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.undo.UndoProgress;
+import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.undo.Conflict;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -27,6 +29,7 @@ class UndoLocationsTest {
     private static final List<BlockPosition> ROW =
             IntStream.range(4, 8).mapToObj(ScriptedWorld::createPosition).toList();
     private static final byte[] VALUE = {20};
+    private static final String RECORD_NAME = "guild";
 
     @AutoClose
     private final ScriptedWorld world = new ScriptedWorld();
@@ -82,6 +85,53 @@ class UndoLocationsTest {
         world.revertThief();
 
         assertThat(readOffer()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresNoKeyOfRecreatedRecord(boolean isDuringCommand) {
+        removeRecordKey();
+        BlockPosition chest = world.createChest(20, GOLD, 128);
+        // These fill the first step.
+        for (int count = 0; count < 128; count++) {
+            world.withdrawItems(THIEF_ID, chest, GOLD, 1);
+        }
+        if (!isDuringCommand) {
+            recreateRecord(OWNER_ID);
+        }
+        var isRecreationPending = new AtomicBoolean(isDuringCommand);
+
+        UndoReport report = world.operator.undo.revertEdits(world.selectPlayer(THIEF_ID), progress -> {
+            if (progress.phase() == UndoProgress.Phase.REVERTING && isRecreationPending.getAndSet(false)) {
+                recreateRecord(OWNER_ID);
+            }
+        });
+
+        assertThat(listRecordKeys()).isEmpty();
+        assertThat(report.conflicts()).map(UndoReport.ConflictTotal::kind).containsExactly(Conflict.Kind.CHANGED_SINCE);
+    }
+
+    @Test
+    void restoresNoKeyOfRecordWhoseRecreationIsSkipped() {
+        removeRecordKey();
+        recreateRecord(THIEF_ID);
+        world.saveEdit(
+                HOLDER_ID,
+                transaction -> transaction.getRecord(RECORD_NAME).getData().setValue("motto", VALUE));
+
+        world.revertThief();
+
+        assertThat(listRecordKeys()).containsExactly("motto");
+    }
+
+    @Test
+    void restoresKeyOfRecordWhoseRecreationIsReverted() {
+        removeRecordKey();
+        recreateRecord(THIEF_ID);
+
+        assertThat(world.revertThief().conflicts()).isEmpty();
+
+        assertThat(listRecordKeys()).containsExactly("member");
     }
 
     @Test
@@ -142,6 +192,25 @@ class UndoLocationsTest {
         world.revertThief();
 
         assertThat(readOffer()).isEmpty();
+    }
+
+    private void removeRecordKey() {
+        world.saveEdit(
+                OWNER_ID,
+                transaction -> transaction.createRecord(RECORD_NAME).getData().setValue("member", VALUE));
+        world.saveEdit(
+                THIEF_ID,
+                transaction -> transaction.getRecord(RECORD_NAME).getData().removeValue("member"));
+    }
+
+    private void recreateRecord(long playerId) {
+        world.saveEdit(playerId, transaction -> transaction.removeRecord(RECORD_NAME));
+        world.saveEdit(playerId, transaction -> transaction.createRecord(RECORD_NAME));
+    }
+
+    private List<String> listRecordKeys() {
+        return world.runQuery(
+                transaction -> transaction.getRecord(RECORD_NAME).getData().listKeys(""));
     }
 
     private void setRow(long playerId, int... blockTypes) {

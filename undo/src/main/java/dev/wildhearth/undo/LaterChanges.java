@@ -37,7 +37,10 @@ final class LaterChanges {
 
     /** Reads the writes of other edits than {@code edits}, which is in execution order and not empty. */
     void readChanges(History history, Map<EditId, RecordedEdit> edits) {
-        edits.values().stream().flatMap(RecordedEdit::streamLocations).forEach(locations::add);
+        edits.values().stream()
+                .flatMap(RecordedEdit::streamLocations)
+                .flatMap(Location::streamWithRecordName)
+                .forEach(locations::add);
         lostVersions.putAll(history.readChanges(
                 locations.stream().map(Location::resourceId).collect(Collectors.toSet()),
                 edits.keySet().iterator().next().position(),
@@ -95,7 +98,7 @@ final class LaterChanges {
             effects.locations()
                     .forEach((location, values) -> effect.locations()
                             .add(new EditEffect.LocationChange(
-                                    location, values, writeVersions.getOrDefault(location, 0L) > delta.version())));
+                                    location, values, isWrittenAfter(location, delta.version()))));
             effects.items()
                     .forEach((holding, slots) -> effect.items()
                             .add(new EditEffect.ItemChange(
@@ -107,5 +110,9 @@ final class LaterChanges {
                                     List.of())));
         }
         return effect;
+    }
+
+    private boolean isWrittenAfter(Location location, long version) {
+        return location.streamWithRecordName().anyMatch(written -> writeVersions.getOrDefault(written, 0L) > version);
     }
 }

@@ -128,7 +128,7 @@ public record EditEffect(
     /** Marks further locations as overwritten, and further containers as replaced. */
     public EditEffect withLaterWrites(Predicate<Location> isOverwritten, Predicate<Location> isContainerReplaced) {
         List<LocationChange> newLocations = locations.stream()
-                .map(change -> isOverwritten.test(change.location())
+                .map(change -> change.location().streamWithRecordName().anyMatch(isOverwritten)
                         ? new LocationChange(change.location(), change.values(), true)
                         : change)
                 .toList();

@@ -2,8 +2,10 @@ package dev.wildhearth.world.undo;
 
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.ResourceId;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What is restored as a whole: a block with its container, machine and data, an inventory's size, or a custom data entry. */
 public record Location(ResourceId resourceId, int blockIndex, Optional<String> dataKey) {
@@ -24,6 +26,13 @@ public record Location(ResourceId resourceId, int blockIndex, Optional<String> d
                 ofBlock(resourceId, Integer.parseInt(set.key().substring(UndoKeys.MACHINE_CHARGE_PREFIX.length())));
             case Mutation.SetCustomData set -> new Location(resourceId, 0, Optional.of(set.key()));
         };
+    }
+
+    /** Returns this location and, in a named record, that of the name. A write of the name replaces the whole record. */
+    public Stream<Location> streamWithRecordName() {
+        return resourceId.isNamedRecord()
+                ? Stream.of(this, new Location(resourceId, 0, Optional.of(NamedResource.NAME_KEY)))
+                : Stream.of(this);
     }
 
     @Override
