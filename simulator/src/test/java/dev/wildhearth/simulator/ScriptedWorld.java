@@ -1,9 +1,11 @@
 package dev.wildhearth.simulator;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.Transaction;
+import dev.wildhearth.client.Action;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
@@ -56,7 +58,14 @@ final class ScriptedWorld implements AutoCloseable {
     }
 
     ScriptedWorld(SimulationSettings settings) {
-        cluster = PluginAssembly.startCluster(settings, this::registerRules);
+        this(settings, _ -> {});
+    }
+
+    ScriptedWorld(SimulationSettings settings, GamePlugin plugin) {
+        cluster = PluginAssembly.startCluster(settings, registry -> {
+            registerRules(registry);
+            plugin.registerRules(registry);
+        });
         operator = new UndoOperator(cluster.servers);
         logOperator = new ComparisonOperator(cluster.servers);
         PLAYER_IDS.forEach(playerId -> clients.put(playerId, cluster.logIn(playerId)));
@@ -99,7 +108,11 @@ final class ScriptedWorld implements AutoCloseable {
 
     void saveEdit(long playerId, Consumer<ActionTransaction> newBody) {
         body = newBody;
-        cluster.saveEdit(clients.computeIfAbsent(playerId, cluster::logIn), PluginAssembly.createAction(ACTION_ID, 0));
+        saveAction(playerId, PluginAssembly.createAction(ACTION_ID, 0));
+    }
+
+    void saveAction(long playerId, Action action) {
+        cluster.saveEdit(clients.computeIfAbsent(playerId, cluster::logIn), action);
     }
 
     <T> T runQuery(Function<Transaction, T> query) {

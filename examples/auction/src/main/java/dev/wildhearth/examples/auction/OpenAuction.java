@@ -21,6 +21,9 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
     private static final int MAX_DURATION_SECONDS = 7 * 86_400;
     private static final ContainerSpec ESCROW_SPEC = new ContainerSpec(2, Integer.MAX_VALUE, ContainerSpec.NO_OWNER);
 
+    /** The index entry with the id of the last auction whose opening restarted the settlement machine. */
+    private static final String RESTART_KEY = "restart";
+
     record Offer(int slotIndex, int minPrice, int durationSeconds) {
         Offer {
             if (slotIndex < 0 || minPrice < 1 || durationSeconds < 1 || durationSeconds > MAX_DURATION_SECONDS) {
@@ -43,10 +46,11 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
                 || inventory.getSlot(offer.slotIndex()).isEmpty()) {
             throw new RejectionException("slot is empty: slotIndex=" + offer.slotIndex());
         }
-        if (transaction.findRecord(Auction.INDEX_NAME).isEmpty()) {
+        boolean hasIndex = transaction.findRecord(Auction.INDEX_NAME).isPresent();
+        if (!hasIndex) {
             transaction.createRecord(Auction.INDEX_NAME);
         }
-        SettleAuctions.startMachine(transaction);
+        boolean isRestart = SettleAuctions.startMachine(transaction) && hasIndex;
         CustomData index = transaction.getRecord(Auction.INDEX_NAME).getData();
         var auction = new Auction(
                 computeAuctionId(transaction),
@@ -60,6 +64,14 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
         }
         index.setValue(auction.getSellerKey(), new byte[1]);
         index.setValue(auction.getIndexKey(), new byte[1]);
+        // The write of an equal value keeps an undo of the restart from removing the machine that this auction needs.
+        // The opening that created the index needs no entry, because it is reverted only if the index becomes empty.
+        byte[] restartId = isRestart
+                ? ByteBuffer.allocate(Long.BYTES).putLong(auction.id()).array()
+                : index.getValue(RESTART_KEY);
+        if (restartId.length > 0) {
+            index.setValue(RESTART_KEY, restartId);
+        }
 
         NamedRecord auctionRecord = transaction.createRecord(Auction.getRecordName(auction.id()));
         inventory.moveItems(auction.lot(), auctionRecord.createContainer(Auction.ESCROW, ESCROW_SPEC));

@@ -28,14 +28,17 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
     private static final int MAX_AUCTIONS_PER_STEP = 16;
     private static final long OVERDUE_MILLIS = 2000;
 
-    /** Starts the machine unless it runs. It takes the first position of the world's bottom layer that has no machine. */
-    static void startMachine(Transaction transaction) {
+    /**
+     * Starts the machine unless it runs, and returns whether it did. It takes the first position of the world's bottom
+     * layer that has no machine.
+     */
+    static boolean startMachine(Transaction transaction) {
         var positions = IntStream.range(0, BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE)
                 .mapToObj(index ->
                         new BlockPosition(index % BlockPosition.CHUNK_SIDE, 0, index / BlockPosition.CHUNK_SIDE))
                 .toList();
         if (positions.stream().map(transaction::findMachine).anyMatch(SettleAuctions::isSettlement)) {
-            return;
+            return false;
         }
         transaction.setMachine(
                 positions.stream()
@@ -47,6 +50,7 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
                         "auction",
                         new Machine.Schedule(PERIOD_TICKS, 0),
                         new byte[0]));
+        return true;
     }
 
     /** Keeps players from removing the machine with its block, in a world without bedrock. */
