@@ -124,6 +124,24 @@ class UndoMachinesTest {
     }
 
     @Test
+    void previewsRunningMachineWithoutConflicts() {
+        world.saveEdit(THIEF_ID, transaction -> {
+            transaction.setBlock(PUMP, STONE);
+            transaction.createContainer(PUMP, new ContainerSpec(4, 64, THIEF_ID));
+        });
+        world.saveEdit(THIEF_ID, transaction -> transaction.setMachine(createPosition(60), createPump(chest, PUMP)));
+        world.cluster.runMillis(2000);
+
+        UndoReport preview = world.operator.undo.previewEdits(world.selectPlayer(THIEF_ID), _ -> {});
+
+        assertThat(world.countItems(chest, GOLD)).isBetween(1L, 249L);
+        assertThat(preview.conflicts()).isEmpty();
+        assertThat(preview.changes().blockCount()).isOne();
+        assertThat(preview.changes().movedItemCount()).isPositive();
+        assertThat(world.revertThief().conflicts()).isEmpty();
+    }
+
+    @Test
     void stopsAnOlderMachineUntilItIsSetAgain() {
         Consumer<ActionTransaction> installation =
                 transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest));

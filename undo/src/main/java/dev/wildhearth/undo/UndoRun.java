@@ -77,7 +77,7 @@ final class UndoRun {
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
         UndoClients.JournalState journalState = clients.readJournalState();
         history = new History(clients, journalState.position(), this::recordTrimming, onProgress);
-        target = isPreview ? new PreviewWorld(clients, journalState.stepNumber()) : clients;
+        target = isPreview ? new PreviewWorld(clients, journalState.stepNumber(), journalState.position()) : clients;
         steps = new StepSequence(
                 target, clients.drawRunId(), journalState.stepNumber(), clients::readMonotonicNanos, onProgress);
     }
@@ -91,7 +91,10 @@ final class UndoRun {
         }
         disputedPositions = clients.listDisputedPositions();
         edits.forEach(this::addEdit);
-        if (!isPreview) {
+        if (isPreview) {
+            // Each read of further resources scans the audit trail since the start, so one read replaces many.
+            target.readResources(listResourceIds(pendingEdits.values()), _ -> {});
+        } else {
             // A step that was saved before the pause may have changed further resources.
             while (steps.pauseResources(listResourceIds(pendingEdits.values()))) {
                 List<RecordedEdit> machineSteps = findLastMachineSteps();
@@ -234,7 +237,9 @@ final class UndoRun {
         if (effects.isEmpty() || (pass == Pass.WHOLE && !selection.followsItems())) {
             return effects;
         }
-        extendHistory();
+        if (!isPreview) {
+            extendHistory();
+        }
         var log = new TransferLog(
                 history, journal, target, selection, effects.getFirst().id().position());
         return ItemTracer.addClaims(log, selection, pendingEdits, effects, pass == Pass.WHOLE);
