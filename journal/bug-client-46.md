@@ -32,6 +32,9 @@ Two players make transfers between the chests, while the observer deposits items
 
 The real cluster's figures are one run each on 32 cores with a load average of 160 to 200 from other work, so its latencies do not show the fix's cost.
 
+**Cost.** The model-run tester `y1` had 600 players of one gateway watch two chests under 1,000 transfers/s. The event loop took 5.1 to 5.2 s of processor time in 10 s,
+against 2.2 to 2.4 s before, in three intervals each, because each viewer now queues each change.
+
 **What remains.**
 
 - A store that lags by more than the timeout, or fails. Let an edit change A and B, let A's partition stop before the gateway has its half, and let a later edit change
