@@ -22,3 +22,5 @@ Of eight later cold starts, at f3c077ef and at 99dade94 with the attempts of [ha
 the nodes' start. A node is exempt only for 8 s. The run with the worker's verdict failed no measured edit, and a run without any verdict failed 4.9%, so these verdicts do not
 explain the failed edits. Exempting nodes during a wave of logins was not tried: the wave is inferred from a growing total of players, which a slow
 gateway's late report could also cause.
+
+Of three runs of `standard.yaml` at f7f4fd02, only the one that missed the limit, with 55 ms, had a verdict: on a gateway, 27 s after the nodes' start.
