@@ -32,6 +32,8 @@ an idle 32-core machine. All invariants held, and every edit got a result.
 | Every new worker gets its full share at once | 0.034% | 4.2 s | 24,358 | 4.1 s |
 | Unchanged shares; workers run with `-XX:TieredStopAtLevel=1` | 0 | 633 ms | 8,155 | 0.5 s |
 
+Without any of them, a run of bbad1bd9 failed 0.072%, so single runs differ tenfold, and these do not rank the first two attempts.
+
 None was adopted. The first also failed `spreadsLoadOverLiveWorkersDuringRollingRestart`.
 
 The third removes the optimizing compiler's work, and the profiling code that a new worker runs until then. But workers then need 4.5 cores for
