@@ -3,7 +3,9 @@ package dev.wildhearth.launcher.plugin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.testing.KnownBug;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +31,16 @@ class ActivationReportsTest {
         addReports(reports, Role.LOCK, lockMillis);
 
         assertThat(reports.selectActivation(3).wallClockMillis()).isEqualTo(expectedMillis);
+    }
+
+    @Test
+    @KnownBug(id = "backup-30", failure = "expected: 500L\\s+but was: 10300L")
+    void selectsTimeOfOnlyNodeThatWasRunningAtTheRollout() {
+        var reports = new ActivationReports();
+        addReports(reports, Role.WORKER, "22100");
+        addReports(reports, Role.LOCK, "500 10300");
+
+        assertThat(reports.selectActivation(3).wallClockMillis()).isEqualTo(500);
     }
 
     private static void addReports(ActivationReports reports, Role role, String millisList) {
