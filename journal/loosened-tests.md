@@ -105,7 +105,7 @@ These need a correction for version 0.3.0. A model that wrote none of the correc
 | `backup/WorldDump.java` | `exportPage` takes a voter: `(pages, _) -> Optional.of(pages.getFirst())`. |
 | `rules/driver/Cases.java` | `createBid` sends both halves of the 64-bit auction id. |
 | `history/run` | `history-stores` omits the removed setting `worker.partition_check`. |
-| `access/cases.py` | `http-endpoints` requests an undo preview with `minutes`, which replaced `since` in the console's internal interface. |
+| `access/guards.py` | `http-endpoints` requests an undo preview with `minutes`, which replaced `since` in the console's internal interface. |
 | `core/cases.py` | The deposed-leader cases restore the link and inject their fault again, up to five times, if the transfer is refused. |
 | `stores/harness.py`, `repair/harness.py` | `verify_stores` and `verify_audit_trails` stop each store in turn, instead of the two others. |
 | `repair/cases.py` | `old-rows-on-two-stores` does the same. `audit-repair-with-retention` compares a read without store 1 with one without store 0. |

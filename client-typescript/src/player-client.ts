@@ -96,6 +96,8 @@ export class PlayerClient {
   private readonly queries = new QueryWindow();
   /** The index of the last waypoint to which this connection has moved the gateway, or -1. */
   private passedIndex = -1;
+  /** The index of the waypoint toward which this connection sent its last move, or -1. */
+  private destinationIndex = -1;
   private pacer = new RequestPacer();
   private pacingTimer?: ReturnType<typeof setTimeout>;
   private pose?: { yaw: number; pitch: number; state: Uint8Array };
@@ -390,6 +392,7 @@ export class PlayerClient {
     this.pacer = new RequestPacer(welcome);
     this.queries.startConnection();
     this.passedIndex = -1;
+    this.destinationIndex = -1;
     this.nearbyPlayers.clear();
     this.isPoseSent = false;
     this.unsentCloses = [];
@@ -501,6 +504,7 @@ export class PlayerClient {
       if (hasNewNumber) this.sentMoveNumber = this.moveNumber;
       this.gatewayPosition = step;
       this.sendFrame({ move, moveNumber: hasNewNumber ? this.moveNumber : undefined });
+      if (move) this.destinationIndex = destination.index;
       if (isSamePosition(step, destination.position)) this.passedIndex = destination.index;
       this.sendQueries();
     }
@@ -513,7 +517,10 @@ export class PlayerClient {
         origin.index <= this.passedIndex ||
         !gatewayPosition ||
         !currentPosition ||
-        computeDistance(gatewayPosition, currentPosition) <= computeDistance(origin.position, currentPosition),
+        isSamePosition(gatewayPosition, origin.position) ||
+        isSamePosition(gatewayPosition, currentPosition) ||
+        (origin.index <= this.destinationIndex &&
+          computeDistance(gatewayPosition, currentPosition) <= computeDistance(origin.position, currentPosition)),
     );
     for (const query of queries) this.sendFrame({ queries: [query] });
   }

@@ -183,3 +183,18 @@ test("sends a query while the gateway trails a moving player", async (context) =
     [0, 1],
   );
 });
+
+test("sends a query after a move of a player who has turned back", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.advanceSeconds(1);
+  gateway.handler?.onOpen();
+  gateway.sendFrame({ welcome: { position: { x: 1, y: 2, z: 3 }, speedLimit: { perSecond: 20, burst: 60 } } });
+
+  gateway.client.moveTo({ x: 41, y: 2, z: 3 });
+  void gateway.client.sendQuery(1000, new Uint8Array());
+  gateway.client.moveTo({ x: 16, y: 2, z: 3 });
+  await gateway.advanceSeconds(3);
+
+  const frames = gateway.frames.filter((frame) => frame.move !== undefined || frame.queries.length > 0);
+  assert.ok(frames.findIndex((frame) => frame.queries.length > 0) > 0);
+});

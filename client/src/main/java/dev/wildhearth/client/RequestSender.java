@@ -56,6 +56,9 @@ final class RequestSender {
     /** The index of the last waypoint to which this connection has moved the gateway, or -1. */
     private long passedIndex;
 
+    /** The index of the waypoint toward which this connection sent its last move, or -1. */
+    private long destinationIndex;
+
     RequestSender(
             Scheduler scheduler,
             RandomGenerator random,
@@ -77,6 +80,7 @@ final class RequestSender {
 
     void startConnection(Welcome welcome) {
         passedIndex = -1;
+        destinationIndex = -1;
         sentMoveNumber = welcome.getFeaturesList().contains(Feature.PREDICTION) ? 0 : Long.MAX_VALUE;
         RateLimit limit = welcome.getEditLimit();
         editAllowance = welcome.hasEditLimit()
@@ -86,7 +90,10 @@ final class RequestSender {
 
     /** Returns whether the gateway has the player at {@code waypoint}, or at a later one. Requires a login. */
     boolean hasSentMovesUpTo(PlayerPath.Waypoint waypoint) {
-        return waypoint.index() <= passedIndex || path.hasGatewayPassed(waypoint);
+        return waypoint.index() <= passedIndex
+                || path.isGatewayAt(waypoint)
+                || path.isGatewayAt(requireNonNull(path.getCurrent()))
+                || (waypoint.index() <= destinationIndex && path.hasGatewayPassed(waypoint));
     }
 
     void scheduleFlush() {
@@ -151,6 +158,7 @@ final class RequestSender {
             Position move = path.takeMove(target);
             if (move != null) {
                 frame.setMove(move);
+                destinationIndex = target.index();
             }
         }
         if (path.isGatewayAt(target)) {

@@ -90,6 +90,23 @@ class WildhearthClientTest {
                 .startsWith(0, 1);
     }
 
+    @Test
+    void sendsQueryAfterMoveOfPlayerWhoHasTurnedBack() {
+        reconnectWithSpeedLimit();
+
+        client.moveTo(Actions.createPosition(40, 0, 0));
+        var _ = client.queryAsync(1000, ByteString.EMPTY);
+        network.advanceTime(Duration.ofMillis(1));
+        client.moveTo(Actions.createPosition(15, 0, 0));
+        network.advanceTime(Duration.ofSeconds(2));
+
+        assertThat(connection.frames)
+                .filteredOn(frame -> frame.hasMove() || frame.getQueriesCount() > 0)
+                .map(ClientFrame::getQueriesCount)
+                .startsWith(0)
+                .contains(1);
+    }
+
     private void reconnectWithSpeedLimit() {
         connection.handler.onClose("reset");
         connection = network.waitForConnection();
