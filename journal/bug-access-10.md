@@ -29,7 +29,7 @@ it. With a bound on lost time, enough looping callers must therefore cost someon
 - Over 32 new looping callers in a burst suspend the others for up to 125 ms at a time.
 - Java cannot stop a thread, so three callers whose runs ignore the abort suspend the rule until the worker is replaced.
 - A rule that has retained the memory stays suspended until the worker is replaced. So does one whose worker has grown that much by itself.
-- Java does not tell whose memory has filled the heap. A rule whose allocation fails because of a plug-in's background task counts as faulty too.
+- Java does not tell whose memory has filled the heap. A rule whose allocation fails because of a plug-in's background task counts as faulty too ([rule-25](bug-rule-25.md)).
 
 Each is a rejection that changes nothing, or a delay.
 

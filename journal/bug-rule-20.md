@@ -11,3 +11,4 @@ With that check, every run of the tester's script had one heap fault, and no ses
 **Cost.** Other players' edits of such a rule are rejected meanwhile.
 
 **Test.** `PluginLoaderTest.preventsFurtherAllocationByRuleThatHasExhaustedTheHeap`, which failed before the fix. Its rule retains 256 MiB.
+`SmallHeapTest` covers each of the check's two bounds.

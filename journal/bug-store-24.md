@@ -21,8 +21,11 @@ not part of the recovery state, because that must fit one page of a store's witn
 
 **Cost of that.** Version 4 of the log's snapshot, with one position per partition and accepted rollback, and a new version of the feed protocol. Earlier snapshots still open.
 
-**Limit.** If a second rollback loses the log's record of the first, only the first fix applies to that one, for 192 changes of the log's leader. A copy
-that it misses is outvoted in reads, and replaced by the next comparison.
+**Still open.** The model-run tester `y2` put the same old log directories back twice, and accepted both rollbacks, before the disk returned.
+`RollbackTable` is only in the log's state, so the second rollback lost the first's entry. Only the first fix then applies, for 192 changes of the log's leader.
+The store discarded no copy, and status said `fully replicated`. No answer was wrong, but reads failed while another store was down, and `world compare` later
+outvoted 22 copies. With one rollback, the store discarded 23 copies. No fix was attempted: the stores would have to keep the table too.
+The runbook advises `world compare`, and `RollbackStoresTest.replacesReturningCopyAfterSecondRollback` is an expected failure.
 
 **Tests.** `RollbackStoresTest.replacesReturningCopyOfLostHistory` failed without the first fix, and `replacesReturningCopyWhoseEditThePeersHadNotFlushed`
 without the second. `LogStateMachineTest.snapshotKeepsDiscardedPositionsOfEachPartition`. On real processes, the returning store of `x4`'s case discarded 23 of 32

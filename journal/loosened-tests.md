@@ -96,6 +96,29 @@ can find more damage. That repair reopens the database and ends the export's sna
 is now repeated only after that error, if that count has risen, and at most once per damaged file. A wrong result still fails at once.
 A model that wrote neither version asked for those bounds.
 
+## Tests that changed with the last fixes
+
+A model that wrote neither version compared them.
+
+| Test | As strict? | Action |
+|---|---|---|
+| `MajorityAuditTest`, the expected failure of [store-28](bug-store-28.md) | No, but the old test was wrong | The new one now requires the exception as the direct cause, as `ContinuousBackup` does |
+| `PluginLoaderTest.preventsFurtherAllocationByRuleThatHasExhaustedTheHeap` | No: its rule now retains 256 MiB instead of nothing | Added `SmallHeapTest` |
+| `PluginLoaderTest.abandonsUninterruptibleCallAndIgnoresWhatItDoesLater` | Yes: another player's edit first loads the classes, and the faulty call is still isolated | None |
+| `PluginLoaderTest` and `RollbackStoresTest`, the expected failures of access-10 and store-24 | Yes: the same bodies must now pass | Added an expected failure for [the rest of store-24](bug-store-24.md) |
+| `PluginThreadHeapIT` | Yes: the old case runs the same statement | None |
+| `DeploymentFaultsIT` | Yes: with fault injection, a killed node also loses its unsynced writes | None |
+| `CustomDataTest`, `UnavailablePartitionTest`, `InMemoryWorld`, two microbenchmarks | Yes: they follow changed signatures, or gain an unused default | None |
+
+**store-28.** The old test demanded records of which one independent copy is reachable. A reader cannot tell that state from the one in which
+`reportsRecordAsMissingIfItsTwoSourcesDiffer` demands a refusal, so both could never pass. The new tests require that the backup continues, and that the same records arrive
+once the store returns. They do not require that the moments in the gap are restorable before that. One tests the stores and one the backup with a fake source, so
+neither covers `AdminSession`, which must pass the exception on as the cause.
+
+**rule-20.** The old test suspended everyone after a fault that retained nothing, which was [access-10](bug-access-10.md). The new one retains twice the
+permitted growth, and no test reached the bound on total usage. `SmallHeapTest` has a case for each bound. With the growth bound doubled, or the other removed,
+the edit that its case requires to be rejected was saved.
+
 ## The testers' scripts
 
 These need a correction for version 0.3.0. A model that wrote none of the corrections found them as strict as the originals.

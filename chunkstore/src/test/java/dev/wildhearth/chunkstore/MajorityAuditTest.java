@@ -246,7 +246,8 @@ class MajorityAuditTest {
         receiver.restartOn(receiver.rows);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        assertThatThrownBy(this::readChanges).hasRootCauseInstanceOf(UnconfirmedRecordsException.class);
+        // ContinuousBackup recognizes only the direct cause.
+        assertThatThrownBy(this::readChanges).hasCauseInstanceOf(UnconfirmedRecordsException.class);
 
         long markerPosition = cluster.log.appendMarker();
         cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(0, 3));

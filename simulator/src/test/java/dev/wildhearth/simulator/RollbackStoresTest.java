@@ -11,6 +11,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -26,16 +27,23 @@ class RollbackStoresTest {
 
     @Test
     void replacesReturningCopyOfLostHistory() throws IOException {
-        assertReturningCopyIsReplaced(false);
+        assertReturningCopyIsReplaced(false, 1);
     }
 
     @Test
     void replacesReturningCopyWhoseEditThePeersHadNotFlushed() throws IOException {
-        assertReturningCopyIsReplaced(true);
+        assertReturningCopyIsReplaced(true, 1);
+    }
+
+    /** The second rollback loses the log's record of the first. */
+    @Test
+    @KnownBug(id = "store-24", failure = "damaged copies of the returning store")
+    void replacesReturningCopyAfterSecondRollback() throws IOException {
+        assertReturningCopyIsReplaced(true, 2);
     }
 
     /** The store was empty during the acceptance, and only its old disk has the lost edit. */
-    private static void assertReturningCopyIsReplaced(boolean peersReceiveEdit) throws IOException {
+    private static void assertReturningCopyIsReplaced(boolean peersReceiveEdit, int rollbackCount) throws IOException {
         try (var cluster = new TestCluster()) {
             var emptyDisks = new DiskDamage(cluster.servers);
             WorldSettings world = cluster.servers.getSettings().world();
@@ -81,6 +89,13 @@ class RollbackStoresTest {
             LogRollbackTest.rollBackWithWitness(emptyDisks, advancedStore);
             LogRollbackTest.acceptRollback(cluster, peersReceiveEdit);
             cluster.servers.waitUntilReplicated();
+            for (int count = 1; count < rollbackCount; count++) {
+                cluster.runMillis(10_000);
+                cluster.servers.getNodes().forEach(ClusterNode::losePower);
+                cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+                LogRollbackTest.acceptRollback(cluster, peersReceiveEdit);
+                cluster.servers.waitUntilReplicated();
+            }
             disks.rollBackDisk(advancedStore);
             advancedStore.ensureRunning();
             cluster.runMillis(5000);
