@@ -106,6 +106,7 @@ A model that wrote neither version compared them.
 | `PluginLoaderTest.preventsFurtherAllocationByRuleThatHasExhaustedTheHeap` | No: its rule now retains 256 MiB instead of nothing | Added `SmallHeapTest` |
 | `PluginLoaderTest.abandonsUninterruptibleCallAndIgnoresWhatItDoesLater` | Yes: another player's edit first loads the classes, and the faulty call is still isolated | None |
 | `PluginLoaderTest` and `RollbackStoresTest`, the expected failures of access-10 and store-24 | Yes: the same bodies must now pass | Added an expected failure for [the rest of store-24](bug-store-24.md) |
+| `MajorityAuditTest.writeWrongBlock`, `WildhearthClientTest`, `ScriptedWorld` | Yes: the same setup moved into shared methods | None |
 | `PluginThreadHeapIT` | Yes: the old case runs the same statement | None |
 | `DeploymentFaultsIT` | Yes: with fault injection, a killed node also loses its unsynced writes | None |
 | `CustomDataTest`, `UnavailablePartitionTest`, `InMemoryWorld`, two microbenchmarks | Yes: they follow changed signatures, or gain an unused default | None |
@@ -118,6 +119,10 @@ neither covers `AdminSession`, which must pass the exception on as the cause.
 **rule-20.** The old test suspended everyone after a fault that retained nothing, which was [access-10](bug-access-10.md). The new one retains twice the
 permitted growth, and no test reached the bound on total usage. `SmallHeapTest` has a case for each bound. With the growth bound doubled, or the other removed,
 the edit that its case requires to be rejected was saved.
+
+**`BlockedWorkerIT.rejectsEditThatFillsTheHeapAndReplacesItsWorker`** is unchanged. It failed in one of three runs on 32 cores with a load average of 55 to 200, with `rule is suspended after exhausting the heap`.
+Both workers had run the edit, so its first rejection was not committed, and a later attempt met the suspension. The likely cause is an expired session:
+collections paused one worker for 1.6 s, and the session term is 1.5 s. The recovery check of access-10 took 0.9 s of that. In the least loaded run, the figures were 0.41 s and 0.25 s.
 
 ## The testers' scripts
 

@@ -94,10 +94,10 @@ class WildhearthClientTest {
     void sendsQueryAfterMoveOfPlayerWhoHasTurnedBack() {
         reconnectWithSpeedLimit();
 
-        client.moveTo(Actions.createPosition(40, 0, 0));
+        client.moveTo(Actions.createPosition(20, 0, 0));
         var _ = client.queryAsync(1000, ByteString.EMPTY);
         network.advanceTime(Duration.ofMillis(1));
-        client.moveTo(Actions.createPosition(15, 0, 0));
+        client.moveTo(Actions.createPosition(8, 0, 0));
         network.advanceTime(Duration.ofSeconds(2));
 
         assertThat(connection.frames)
