@@ -13,6 +13,7 @@ import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.FaultSchedule;
 import dev.wildhearth.simulator.workload.Workload;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +50,12 @@ class UndoFaultTest {
     @MethodSource("listSeeds")
     void revertingStepsOfRunningMachinesConservesItems(long seed) {
         runUndos(seed, true);
+    }
+
+    @Test
+    @KnownBug(id = "undo-34", failure = "Expecting empty but was: \\[ConflictTotal")
+    void revertsEveryEditAfterManyInterruptions() {
+        runUndos(22, false);
     }
 
     private static void runUndos(long seed, boolean startsWithNewestEdits) {
