@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.WorldSettings;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -222,7 +223,12 @@ record ChangeFile(Path path, Header header) {
                     .formatted(zip.getName(), name));
         }
         try (var input = new ZstdInputStream(zip.getInputStream(entry))) {
-            return input.readAllBytes();
+            byte[] contents = input.readAllBytes();
+            if (contents.length == 0) {
+                // ZstdInputStream accepts input without any frame.
+                throw new EOFException("entry is empty");
+            }
+            return contents;
         } catch (IOException e) {
             throw new BackupException(
                     "damaged change file: file=%s entry=%s cause=%s".formatted(zip.getName(), name, e));

@@ -104,6 +104,16 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void namesChangeFileWhoseEntryIsEmpty() throws IOException {
+        Path file = series.listChangeFiles().getLast();
+        corruptPages(file, "");
+
+        assertThatThrownBy(() -> readStates(series.findLatestPoint()))
+                .isInstanceOf(BackupException.class)
+                .hasMessageContainingAll("damaged change file", file.toString());
+    }
+
+    @Test
     void restoresTimeBeforeFileWithDamagedPages() throws IOException {
         corruptPages(series.listChangeFiles().getLast());
 
@@ -576,11 +586,15 @@ class ContinuousBackupTest {
     }
 
     private static void corruptPages(Path changeFile) throws IOException {
+        corruptPages(changeFile, "not a Zstandard frame");
+    }
+
+    private static void corruptPages(Path changeFile, String contents) throws IOException {
         try (var archive = FileSystems.newFileSystem(changeFile)) {
             for (int partition = 0; partition < InMemoryWorld.WORLD.partitionCount(); partition++) {
                 Path page = archive.getPath(partition + "/0");
                 if (Files.exists(page)) {
-                    Files.writeString(page, "not a Zstandard frame");
+                    Files.writeString(page, contents);
                 }
             }
         }
