@@ -1,9 +1,13 @@
-# backup-31: A change file with an empty entry failed without naming the file
+# backup-31: Some damage to a change file's ZIP directory went undetected
 
-Found by `ContinuousBackupTest.damagedChangeFileNeverGivesWrongWorld`, which failed in one run. The bytes that it alters vary, because threads write the entries.
+Found by `ContinuousBackupTest.damagedChangeFileNeverGivesWrongWorld`, which failed in one run with a decoding error that named no file.
+The layout varies, because threads write the entries. That run's file was not kept, so which of these causes it met is unknown.
 
-**Cause.** If damage makes a ZIP entry read as empty, Zstandard finds no frame and reports no error. The restore then failed in the decoder, so it gave no wrong world.
+**Causes.** `ZipFile` verifies no checksum, and a Zstandard frame's own does not show whose frame it is. A damaged offset could select another entry.
+Zstandard also accepts an empty entry.
 
-**Fix.** An empty entry is reported as a damaged change file.
+**Fix.** Each entry must match the CRC-32 in the directory, and must not be empty. The format is unchanged.
 
-**Test.** `ContinuousBackupTest.namesChangeFileWhoseEntryIsEmpty` failed before the fix.
+**Failed attempt.** The first fix rejected only empty entries. Altering each byte of 12 files never produced one.
+
+**Tests.** `namesChangeFileWhoseDirectoryPointsAtAnotherEntry` and `namesChangeFileWhoseEntryIsEmpty` failed before their fixes.

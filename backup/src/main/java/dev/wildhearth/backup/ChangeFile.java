@@ -22,8 +22,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 
@@ -222,8 +225,13 @@ record ChangeFile(Path path, Header header) {
             throw new BackupException("change file is damaged or has a later format: file=%s missing_entry=%s"
                     .formatted(zip.getName(), name));
         }
-        try (var input = new ZstdInputStream(zip.getInputStream(entry))) {
+        try (var frame = new CheckedInputStream(zip.getInputStream(entry), new CRC32());
+                var input = new ZstdInputStream(frame)) {
             byte[] contents = input.readAllBytes();
+            if (frame.getChecksum().getValue() != entry.getCrc()) {
+                // A damaged directory can point at another entry, whose frame is valid.
+                throw new ZipException("wrong CRC-32");
+            }
             if (contents.length == 0) {
                 // ZstdInputStream accepts input without any frame.
                 throw new EOFException("entry is empty");

@@ -13,6 +13,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +108,24 @@ class ContinuousBackupTest {
     void namesChangeFileWhoseEntryIsEmpty() throws IOException {
         Path file = series.listChangeFiles().getLast();
         corruptPages(file, "");
+
+        assertThatThrownBy(() -> readStates(series.findLatestPoint()))
+                .isInstanceOf(BackupException.class)
+                .hasMessageContainingAll("damaged change file", file.toString());
+    }
+
+    @Test
+    void namesChangeFileWhoseDirectoryPointsAtAnotherEntry() throws IOException {
+        Path file = series.listChangeFiles().getLast();
+        byte[] contents = Files.readAllBytes(file);
+        String text = new String(contents, StandardCharsets.ISO_8859_1);
+        String directorySignature = "PK\1\2";
+        int firstOffset = text.indexOf(directorySignature);
+        int secondOffset = text.indexOf(directorySignature, firstOffset + 1);
+        // A directory record has the entry's sizes at byte 20, and its offset at byte 42.
+        System.arraycopy(contents, secondOffset + 20, contents, firstOffset + 20, 8);
+        System.arraycopy(contents, secondOffset + 42, contents, firstOffset + 42, 4);
+        Files.write(file, contents);
 
         assertThatThrownBy(() -> readStates(series.findLatestPoint()))
                 .isInstanceOf(BackupException.class)
