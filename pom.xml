@@ -8,41 +8,41 @@
   <description>World backend of the Wildhearth sandbox game</description>
 
   <modules>
-    <module>test-support</module>
-    <module>codec</module>
-    <module>world</module>
-    <module>runtime</module>
-    <module>simulated-runtime</module>
-    <module>game-api</module>
-    <module>engine</module>
-    <module>protocol</module>
-    <module>consensus</module>
-    <module>cluster-api</module>
-    <module>game</module>
-    <module>client</module>
-    <module>checker</module>
-    <module>evidence</module>
-    <module>launcher</module>
-    <module>backup</module>
-    <module>undo</module>
-    <module>lock</module>
-    <module>commitlog</module>
-    <module>chunkstore</module>
-    <module>worker</module>
-    <module>gateway</module>
-    <module>assembly</module>
-    <module>simulator</module>
-    <module>bench</module>
-    <module>compare</module>
+    <module>sdk/codec</module>
+    <module>sdk/world</module>
+    <module>sdk/protocol</module>
+    <module>sdk/client</module>
+    <module>sdk/game-api</module>
+    <module>sdk/engine</module>
+    <module>sdk/game</module>
+    <module>platform/runtime</module>
+    <module>platform/consensus</module>
+    <module>platform/cluster-api</module>
+    <module>servers/gateway</module>
+    <module>servers/worker</module>
+    <module>servers/lock</module>
+    <module>servers/commitlog</module>
+    <module>servers/chunkstore</module>
+    <module>servers/assembly</module>
+    <module>operations/launcher</module>
+    <module>operations/backup</module>
+    <module>operations/undo</module>
+    <module>operations/console</module>
+    <module>operations/cli</module>
+    <module>testing/test-support</module>
+    <module>testing/simulated-runtime</module>
+    <module>testing/simulator</module>
+    <module>testing/checker</module>
+    <module>testing/evidence</module>
+    <module>testing/bench</module>
+    <module>testing/compare</module>
+    <module>testing/microbenchmarks</module>
     <module>examples/auction</module>
     <module>examples/land-claims</module>
     <module>examples/furnace</module>
     <module>examples/flowing-water</module>
     <module>examples/custom-world</module>
     <module>examples/player-shop</module>
-    <module>console</module>
-    <module>cli</module>
-    <module>microbenchmarks</module>
   </modules>
 
   <properties>

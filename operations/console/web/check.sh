@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Type-checks, lints and tests the TypeScript SDK and the console's web code. `./wildhearth test` runs it.
+set -euo pipefail
+cd "$(dirname "$0")/../../.."
+
+if ! command -v npm >/dev/null; then
+  echo "error: the console's tests need Node.js 20.19 or later and npm on PATH" >&2
+  exit 1
+fi
+npm ci --loglevel=error
+npm run --silent lint
+npm run --silent test
+
+source operations/distribution/bin/find-java.sh
+mvn --batch-mode --quiet -Plint test --projects testing/simulator --also-make -DforkCount=1 \
+  -Dtest='PositionPropertyTest#*TypeScriptSdk' -Dpositions.typescript=true -Dpositions.seedCount=3
+
+CHROMIUM=${CHROMIUM:-$(command -v chromium || command -v chromium-browser || command -v google-chrome || true)}
+if [[ -z $CHROMIUM ]]; then
+  echo "SKIPPED: the console's browser test. Install Chromium, or set CHROMIUM to its path." >&2
+else
+  CHROMIUM=$CHROMIUM npm run --silent test:browser
+fi

@@ -1,0 +1,44 @@
+package dev.wildhearth.runtime.os;
+
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+
+/** Threads that a waking event loop preempts. Only latency depends on their priority. See journal/design/scheduling.md. */
+public final class BackgroundThreads {
+    private BackgroundThreads() {}
+
+    /** Returns a factory of daemon threads. Their priority has an effect only with {@link #getJvmOptions}. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    public static ThreadFactory createFactory(String name) {
+        ThreadFactory factory = Thread.ofPlatform()
+                .daemon()
+                .name(name)
+                .priority(Thread.MIN_PRIORITY)
+                .factory();
+        return task -> NodeThreads.registerThread(factory.newThread(task));
+    }
+
+    public static void startThread(String name, Runnable task) {
+        createFactory(name).newThread(task).start();
+    }
+
+    /**
+     * Returns the options that give these threads and compilers a nice value of 5 on Linux. They then keep a quarter of
+     * a contended core. Collectors (Java priority 9) keep the normal value, because one that falls behind stops the node.
+     */
+    public static List<String> getJvmOptions() {
+        if (!System.getProperty("os.name").equals("Linux")) {
+            return List.of();
+        }
+        return List.of(
+                // The policy warns that raising a priority needs a privilege. No thread depends on a raised one.
+                "-XX:-PrintWarnings",
+                "-XX:ThreadPriorityPolicy=1",
+                "-XX:CompilerThreadPriority=5",
+                "-XX:JavaPriority9_To_OSPriority=0",
+                "-XX:JavaPriority1_To_OSPriority=5",
+                "-XX:JavaPriority8_To_OSPriority=0",
+                "-XX:JavaPriority10_To_OSPriority=0",
+                "-XX:VMThreadPriority=0");
+    }
+}

@@ -1,0 +1,177 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.cluster.placement.GatewayPlacementView;
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.gateway.message.MessageService;
+import dev.wildhearth.gateway.presence.PresenceService;
+import dev.wildhearth.gateway.region.GatewayDirectory;
+import dev.wildhearth.gateway.region.PlayerMover;
+import dev.wildhearth.gateway.routing.QueryRouter;
+import dev.wildhearth.gateway.routing.RequestRouter;
+import dev.wildhearth.gateway.routing.StoreIsolationDetector;
+import dev.wildhearth.gateway.view.CommitClock;
+import dev.wildhearth.gateway.view.FrameBuilder;
+import dev.wildhearth.gateway.view.ViewService;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.auth.TokenVerifier;
+import dev.wildhearth.runtime.Batches;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Connects players to the cluster: it authenticates them, routes their edits to workers, and shows them committed state
+ * and each other. It has no durable state. All methods run on the node's event loop.
+ */
+public final class Gateway implements Server {
+    private static final Disconnect STOPPING =
+            RefusalException.createUnavailable("the gateway is stopping").toDisconnect();
+
+    // 600 players per second, which the other gateways can log in without a queue. See journal/design/reconnects.md.
+    private static final Duration DRAIN_INTERVAL = Duration.ofMillis(10);
+    private static final int MIN_DRAIN_BATCH_SIZE = 6;
+
+    /** With the logouts that follow, this fits the time that a node has to stop. */
+    private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(9);
+
+    private static final Duration REPORT_PERIOD = Duration.ofMillis(500);
+
+    private final GatewayServices services;
+    private final PlacementView placement;
+    private final StoreIsolationDetector storeIsolation;
+    private final Set<PlayerSession> sessions = new LinkedHashSet<>();
+    private final List<Runnable> stopCallbacks = new ArrayList<>();
+    private boolean isStopping;
+
+    public Gateway(
+            NodeContext context,
+            GatewaySettings settings,
+            WorldSettings world,
+            GatewayPlacementView placement,
+            Function<ViewSource.Listener, ViewSource> viewSourceFactory,
+            TokenVerifier tokenVerifier) {
+        this.placement = placement;
+        EventLoop loop = context.loop();
+        var flushDelay = new FlushDelay(settings.views(), context.metrics());
+        new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
+        var directory = new GatewayDirectory(context, settings.redirects());
+        var commitClock = new CommitClock();
+        services = new GatewayServices(
+                loop,
+                settings,
+                world,
+                new Authenticator(loop, world, tokenVerifier),
+                new PlayerRegistry(loop, settings),
+                directory,
+                new PlayerMover(context, placement, directory, settings.shedLoad()),
+                new RequestRouter(
+                        context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers),
+                new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
+                new PresenceService(context, settings.presence()),
+                new MessageService(context),
+                new QueryRouter(context, placement),
+                new FlushScheduler(loop, settings.readInterval(), flushDelay, commitClock),
+                new FrameBuilder(),
+                new GatewayMetrics(context.metrics()));
+        storeIsolation = new StoreIsolationDetector(
+                loop, services.router(), services.views()::computeReachability, this::releasePlayers);
+        loop.scheduleRepeating(
+                PlayerSession.CHECK_PERIOD,
+                () -> Batches.scanItems(loop, sessions, PlayerSession::checkTimeouts, () -> {}));
+        loop.scheduleRepeating(REPORT_PERIOD, () -> {
+            if (getState() == State.SERVING) {
+                Congestion congestion = settings.shedLoad() ? flushDelay.getCongestion() : Congestion.NONE;
+                services.mover().reportPlayers(congestion, placement::sendReport);
+            }
+        });
+    }
+
+    /** Starts serving {@code connection}, and returns the handler of its frames. A refusal is sent during the call. */
+    public ConnectionHandler<byte[]> acceptPlayer(PlayerConnection connection) {
+        var session = new PlayerSession(services, connection, this::removeSession);
+        sessions.add(session);
+        services.metrics().connections.set(sessions.size());
+        if (isStopping) {
+            session.disconnect(STOPPING);
+        } else if (services.router().isIsolated() || storeIsolation.isIsolated()) {
+            disconnectForIsolation(session);
+        } else {
+            session.checkCapacity();
+        }
+        return session;
+    }
+
+    @Override
+    public State getState() {
+        if (isStopping) {
+            return State.STOPPING;
+        }
+        return placement.getLiveWorkers().isEmpty() || services.router().isIsolated()
+                ? State.RECOVERING
+                : State.SERVING;
+    }
+
+    /** The players stay connected meanwhile, because the cause is usually behind all gateways. */
+    @Override
+    public int getPlayerCount() {
+        return sessions.size();
+    }
+
+    @Override
+    public List<String> getProblems() {
+        return Stream.concat(storeIsolation.findProblem().stream(), services.router().findProblem().stream())
+                .toList();
+    }
+
+    /** Tells the clients to reconnect elsewhere, a few at a time, and waits for their positions to be saved. */
+    @Override
+    public void stop(Runnable onStopped) {
+        isStopping = true;
+        stopCallbacks.add(onStopped);
+        long batchSize = Math.ceilDiv(sessions.size(), MAX_DRAIN_DURATION.dividedBy(DRAIN_INTERVAL));
+        Batches.scheduleBatches(
+                services.loop(),
+                sessions,
+                (int) Math.max(MIN_DRAIN_BATCH_SIZE, batchSize),
+                DRAIN_INTERVAL,
+                Gateway::disconnectForDrain);
+        completeStopIfIdle();
+    }
+
+    private static void disconnectForDrain(PlayerSession session) {
+        session.disconnect(STOPPING.toBuilder().setIsPaced(true).build());
+    }
+
+    /** A client cannot detect a partition behind its gateway, which still answers pings. */
+    private static void disconnectForIsolation(PlayerSession session) {
+        session.disconnect(RefusalException.createUnavailable("the gateway is cut off from the cluster"));
+    }
+
+    private void releasePlayers() {
+        List.copyOf(sessions).forEach(Gateway::disconnectForIsolation);
+    }
+
+    private void removeSession(PlayerSession session) {
+        sessions.remove(session);
+        services.metrics().connections.set(sessions.size());
+        completeStopIfIdle();
+    }
+
+    private void completeStopIfIdle() {
+        if (sessions.isEmpty()) {
+            stopCallbacks.forEach(services.loop()::execute);
+            stopCallbacks.clear();
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.gateway.presence.PresenceSettings;
+import dev.wildhearth.gateway.region.RedirectMode;
+import dev.wildhearth.gateway.routing.RoutingMode;
+import dev.wildhearth.gateway.view.ViewSettings;
+import dev.wildhearth.runtime.config.Ranges;
+import java.time.Duration;
+
+/**
+ * A gateway's configuration; see docs/gateway.md.
+ *
+ * @param ioThreadCount threads for the TLS and system calls of player connections
+ * @param readInterval how often a busy I/O thread wakes up to read and write; see journal/design/fan-out.md
+ * @param batchInterval minimum time between batches to one worker; an idle gateway adds no delay
+ * @param maxEditsPerSecond per player; further edits get the outcome {@code RETRY}
+ * @param maxRequestsPerSecond per player, in addition to edits; a client that exceeds it is disconnected
+ * @param shedLoad whether players leave a congested gateway, and whether any are disconnected to move them
+ */
+public record GatewaySettings(
+        int ioThreadCount,
+        Duration readInterval,
+        RoutingMode routing,
+        int maxConnections,
+        Duration batchInterval,
+        Duration loginTimeout,
+        Duration idleTimeout,
+        int maxEditsPerSecond,
+        int maxRequestsPerSecond,
+        int maxSpeedBlocksPerSecond,
+        boolean shedLoad,
+        RedirectMode redirects,
+        ViewSettings views,
+        PresenceSettings presence) {
+    public static final GatewaySettings DEFAULTS = new GatewaySettings(
+            2,
+            Duration.ofMillis(2),
+            RoutingMode.PLACEMENT,
+            20_000,
+            Duration.ofMillis(4),
+            Duration.ofSeconds(10),
+            Duration.ofSeconds(30),
+            100,
+            500,
+            20,
+            true,
+            RedirectMode.DIRECT,
+            ViewSettings.DEFAULTS,
+            PresenceSettings.DEFAULTS);
+
+    public GatewaySettings {
+        Ranges.requireRange("io_thread_count", ioThreadCount, 1, 256);
+        Ranges.requireRange("read_interval", readInterval, Duration.ZERO, Duration.ofMillis(20));
+        Ranges.requireRange("max_connections", maxConnections, 1, 1_000_000);
+        Ranges.requireRange("batch_interval", batchInterval, Duration.ZERO, Duration.ofMillis(50));
+        Ranges.requireRange("login_timeout", loginTimeout, Duration.ofSeconds(1), Duration.ofMinutes(10));
+        Ranges.requireRange("idle_timeout", idleTimeout, Duration.ofSeconds(1), Duration.ofHours(1));
+        Ranges.requireAtLeast("max_edits_per_second", maxEditsPerSecond, 1);
+        Ranges.requireAtLeast("max_requests_per_second", maxRequestsPerSecond, 1);
+        Ranges.requireRange("max_speed_blocks_per_second", maxSpeedBlocksPerSecond, 1, 100_000);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.wildhearth.gateway.view;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores byte strings in chains of reusable pages, within long-lived arrays. A stored string is no object, so the
+ * garbage collector neither marks nor moves it; see journal/design/gateway-memory.md.
+ */
+final class PagePool {
+    private static final int PAGE_BYTES = 1024;
+
+    /** With its header, a slab is just below a power of two, so slabs fill the collector's regions. */
+    private static final int PAGES_PER_SLAB = 127;
+
+    private static final int NO_PAGE = -1;
+
+    private final List<byte[]> slabs = new ArrayList<>();
+
+    /** By page, its successor in a stored string or in the free list. */
+    private final IntArrayList nextPages = new IntArrayList();
+
+    private int firstFreePage = NO_PAGE;
+
+    /** Returns the memory that a string of {@code length} bytes occupies. */
+    static int computeReservedBytes(int length) {
+        return Math.ceilDiv(length, PAGE_BYTES) * (PAGE_BYTES + Integer.BYTES);
+    }
+
+    /** Returns the first page of a copy of {@code bytes}, which is valid until {@link #freePages}. */
+    int storeBytes(byte[] bytes) {
+        int firstPage = NO_PAGE;
+        for (int index = Math.ceilDiv(bytes.length, PAGE_BYTES) - 1; index >= 0; index--) {
+            int page = allocatePage();
+            int offset = index * PAGE_BYTES;
+            System.arraycopy(
+                    bytes, offset, getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, bytes.length - offset));
+            nextPages.set(page, firstPage);
+            firstPage = page;
+        }
+        return firstPage;
+    }
+
+    /** Appends the string of {@code length} bytes that starts in {@code firstPage}. */
+    void appendBytes(int firstPage, int length, FrameBuilder frame) {
+        int page = firstPage;
+        for (int offset = 0; offset < length; offset += PAGE_BYTES) {
+            frame.appendRaw(getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, length - offset));
+            page = nextPages.getInt(page);
+        }
+    }
+
+    /** Returns a copy of the string of {@code length} bytes that starts in {@code firstPage}. */
+    byte[] copyBytes(int firstPage, int length) {
+        byte[] bytes = new byte[length];
+        int page = firstPage;
+        for (int offset = 0; offset < length; offset += PAGE_BYTES) {
+            System.arraycopy(getSlab(page), getSlabOffset(page), bytes, offset, Math.min(PAGE_BYTES, length - offset));
+            page = nextPages.getInt(page);
+        }
+        return bytes;
+    }
+
+    void freePages(int firstPage) {
+        for (int page = firstPage; page != NO_PAGE; ) {
+            int nextPage = nextPages.set(page, firstFreePage);
+            firstFreePage = page;
+            page = nextPage;
+        }
+    }
+
+    private int allocatePage() {
+        if (firstFreePage == NO_PAGE) {
+            slabs.add(new byte[PAGES_PER_SLAB * PAGE_BYTES]);
+            for (int index = 0; index < PAGES_PER_SLAB; index++) {
+                nextPages.add(firstFreePage);
+                firstFreePage = nextPages.size() - 1;
+            }
+        }
+        int page = firstFreePage;
+        firstFreePage = nextPages.getInt(page);
+        return page;
+    }
+
+    private byte[] getSlab(int page) {
+        return slabs.get(page / PAGES_PER_SLAB);
+    }
+
+    private static int getSlabOffset(int page) {
+        return page % PAGES_PER_SLAB * PAGE_BYTES;
+    }
+}
