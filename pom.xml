@@ -24,6 +24,7 @@
     <module>servers/commitlog</module>
     <module>servers/chunkstore</module>
     <module>servers/assembly</module>
+    <module>servers/node</module>
     <module>operations/launcher</module>
     <module>operations/backup</module>
     <module>operations/undo</module>
@@ -37,6 +38,8 @@
     <module>testing/bench</module>
     <module>testing/compare</module>
     <module>testing/microbenchmarks</module>
+    <module>testing/harness</module>
+    <module>testing/system-tests</module>
     <module>examples/auction</module>
     <module>examples/land-claims</module>
     <module>examples/furnace</module>

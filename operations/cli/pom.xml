@@ -8,36 +8,11 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>wildhearth-cli</artifactId>
-  <description>Commands, and assembly of each node</description>
+  <description>The commands that run and operate a cluster</description>
   <dependencies>
     <dependency>
       <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-undo</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-bench</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-compare</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-simulator</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-console</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-launcher</artifactId>
+      <artifactId>wildhearth-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -47,95 +22,17 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-lock</artifactId>
+      <artifactId>wildhearth-undo</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-commitlog</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-chunkstore</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-worker</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-gateway</artifactId>
+      <artifactId>wildhearth-console</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-game</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <!-- Builds the example before the tests that install its jar, without adding it to the class path. -->
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-player-shop</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-custom-world</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-flowing-water</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-furnace</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-land-claims</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-auction</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-test-support</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>
@@ -164,50 +61,6 @@
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <!-- A subdirectory of lib is not on the class path of nodes. -->
-        <artifactId>maven-resources-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>copy-peer-libraries</id>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-resources</goal>
-            </goals>
-            <configuration>
-              <outputDirectory>${project.build.directory}/lib/compare</outputDirectory>
-              <resources>
-                <resource>
-                  <directory>../../testing/compare/target/peer-libraries</directory>
-                </resource>
-              </resources>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <!-- Runs the *IT tests, which start nodes as separate processes. -->
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.6</version>
-        <configuration>
-          <systemPropertyVariables>
-            <auction.jar>${project.basedir}/../../examples/auction/target/wildhearth-auction-${project.version}.jar</auction.jar>
-            <playerShop.jar>${project.basedir}/../../examples/player-shop/target/wildhearth-player-shop-${project.version}.jar</playerShop.jar>
-            <examples.jarPattern>${project.basedir}/../../examples/%1$s/target/wildhearth-%1$s-${project.version}.jar</examples.jarPattern>
-          </systemPropertyVariables>
-          <!-- One cluster at a time per four cores. -->
-          <forkCount>0.25C</forkCount>
-          <argLine>-Xmx2g</argLine>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
           </execution>
         </executions>
       </plugin>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>wildhearth-test-support</artifactId>
-  <description>JUnit extension for tests that are expected to fail</description>
+  <description>Marks tests that are expected to fail, and compiles plug-ins for tests</description>
   <dependencies>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

@@ -1,6 +1,6 @@
 package dev.wildhearth.backup;
 
-import dev.wildhearth.chunkstore.PartitionImporter;
+import dev.wildhearth.chunkstore.rebuild.PartitionImporter;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.cluster.log.InitialMapFile;
 import dev.wildhearth.cluster.log.PartitionMap;

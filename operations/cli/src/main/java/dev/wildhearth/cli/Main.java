@@ -4,19 +4,13 @@ import dev.wildhearth.cli.backup.BackupCommand;
 import dev.wildhearth.cli.ban.BanCommand;
 import dev.wildhearth.cli.ban.KickCommand;
 import dev.wildhearth.cli.ban.UnbanCommand;
-import dev.wildhearth.cli.bench.BenchCommand;
-import dev.wildhearth.cli.bench.BotsCommand;
-import dev.wildhearth.cli.bench.DemoCommand;
-import dev.wildhearth.cli.bench.VerifyCommand;
 import dev.wildhearth.cli.cluster.ClusterCommand;
-import dev.wildhearth.cli.compare.CompareCommand;
 import dev.wildhearth.cli.inspect.AuditCommand;
 import dev.wildhearth.cli.inspect.InspectCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
 import dev.wildhearth.cli.plugin.PluginsCommand;
-import dev.wildhearth.cli.simulate.SimulateCommand;
 import dev.wildhearth.cli.undo.UndoCommand;
 import dev.wildhearth.cli.world.WorldCommand;
 import dev.wildhearth.runtime.NodeId;
@@ -25,6 +19,7 @@ import dev.wildhearth.runtime.transport.NameResolution;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,11 +35,6 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         versionProvider = Main.ManifestVersion.class,
         subcommands = {
-            DemoCommand.class,
-            BenchCommand.class,
-            BotsCommand.class,
-            VerifyCommand.class,
-            CompareCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             ConsoleCommand.class,
@@ -59,7 +49,6 @@ import picocli.CommandLine.Command;
             UnbanCommand.class,
             KeysCommand.class,
             TokenCommand.class,
-            SimulateCommand.class,
         })
 public final class Main {
     static final class ManifestVersion implements CommandLine.IVersionProvider {
@@ -84,7 +73,12 @@ public final class Main {
     }
 
     public static CommandLine createCommandLine() {
-        var commandLine = new CommandLine(new Main())
+        var commandLine = new CommandLine(new Main());
+        // Converters and settings reach only the subcommands that exist when they are set.
+        for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
+            provider.listCommands().forEach(commandLine::addSubcommand);
+        }
+        commandLine
                 .registerConverter(NodeId.class, createConverter(NodeId::parse))
                 .registerConverter(Duration.class, createConverter(Durations::parseDuration))
                 .registerConverter(Path.class, createConverter(Main::parseLocalPath))

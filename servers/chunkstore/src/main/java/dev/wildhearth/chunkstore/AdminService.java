@@ -1,6 +1,15 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditStatus;
+import dev.wildhearth.chunkstore.cache.SnapshotRegistry;
+import dev.wildhearth.chunkstore.feed.GenerationScheduler;
+import dev.wildhearth.chunkstore.feed.LoadedChunks;
+import dev.wildhearth.chunkstore.integrity.ComparisonService;
+import dev.wildhearth.chunkstore.integrity.CopyHasher;
+import dev.wildhearth.chunkstore.partition.GenerationState;
+import dev.wildhearth.chunkstore.partition.Partition;
+import dev.wildhearth.chunkstore.partition.PartitionScanner;
+import dev.wildhearth.chunkstore.partition.StoreContext;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.DeltaConflict;
 import dev.wildhearth.cluster.store.GenerationPlan;

@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditRetention;
+import dev.wildhearth.chunkstore.partition.StoreContext;
 
 /** Applies the retention to all partitions' trails once per flush interval, and frees the files of deleted records. */
 final class AuditTrimmer {

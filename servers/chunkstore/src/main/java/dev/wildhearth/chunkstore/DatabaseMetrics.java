@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.partition.StoreContext;
 import dev.wildhearth.chunkstore.storage.DatabaseStatistics;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.runtime.BlockingExecutor;

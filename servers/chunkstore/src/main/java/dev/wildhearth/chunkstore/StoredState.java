@@ -1,8 +1,11 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.storage.CorruptionException;
 import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.Storage;
+import dev.wildhearth.chunkstore.storage.StoreIdentity;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;

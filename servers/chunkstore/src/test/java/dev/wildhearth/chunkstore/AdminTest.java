@@ -3,6 +3,8 @@ package dev.wildhearth.chunkstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wildhearth.chunkstore.cache.ChunkGenerator;
+import dev.wildhearth.chunkstore.partition.GenerationState;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;

@@ -2,6 +2,9 @@ package dev.wildhearth.chunkstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.chunkstore.cache.ChunkGenerator;
+import dev.wildhearth.chunkstore.feed.LoadedChunks;
+import dev.wildhearth.chunkstore.partition.GenerationState;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.store.BulkLoad;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.peer.PeerProtocol;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.chunkstore.StoreCluster.Store;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.integrity.ComparisonService;
 import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.RowChange;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.StoreIdentity;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.world.Mutation;

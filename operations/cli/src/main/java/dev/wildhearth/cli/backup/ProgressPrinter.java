@@ -1,7 +1,6 @@
 package dev.wildhearth.cli.backup;
 
 import dev.wildhearth.backup.ProgressListener;
-import dev.wildhearth.bench.scenario.Phase;
 import dev.wildhearth.cli.ThrottledPrinter;
 import java.io.PrintWriter;
 

@@ -3,10 +3,10 @@ package dev.wildhearth.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cli.node.HeapCheck;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.NodeCounts;
 import dev.wildhearth.launcher.NodeListEditor;
+import dev.wildhearth.node.HeapCheck;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ConfigurationException;

@@ -3,7 +3,6 @@ package dev.wildhearth.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cli.node.ClusterSettings;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.CommandLock;
@@ -11,6 +10,7 @@ import dev.wildhearth.launcher.HostExporter;
 import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
+import dev.wildhearth.node.ClusterSettings;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.HostConfig;

@@ -1,7 +1,7 @@
 package dev.wildhearth.cli.cluster;
 
-import dev.wildhearth.cli.node.ClusterSettings;
 import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.node.ClusterSettings;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;

@@ -1,11 +1,11 @@
 package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cli.node.ClusterSettings;
-import dev.wildhearth.cli.node.HeapCheck;
-import dev.wildhearth.cli.node.PluginCheck;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.RestartTurn;
+import dev.wildhearth.node.ClusterSettings;
+import dev.wildhearth.node.HeapCheck;
+import dev.wildhearth.node.PluginCheck;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import java.time.Duration;

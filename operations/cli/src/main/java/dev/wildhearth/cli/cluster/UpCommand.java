@@ -1,11 +1,11 @@
 package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cli.node.ClusterSettings;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.CommandLock;
 import dev.wildhearth.launcher.ConsoleProcess;
+import dev.wildhearth.node.ClusterSettings;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;

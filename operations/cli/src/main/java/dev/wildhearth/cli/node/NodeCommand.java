@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.SystemdUnits;
+import dev.wildhearth.node.ClusterSettings;
 import dev.wildhearth.runtime.NodeId;
 import java.util.Optional;
 import java.util.stream.Collectors;

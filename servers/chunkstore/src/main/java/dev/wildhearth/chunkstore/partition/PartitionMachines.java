@@ -1,0 +1,111 @@
+package dev.wildhearth.chunkstore.partition;
+
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The machines of one partition. All of them are in memory, and in {@link Table#MACHINES} as of the last flush. */
+public final class PartitionMachines {
+    private static final Codec<List<MachineIndex.Entry>> CODEC =
+            Codecs.createListCodec(Codecs.derive(MachineIndex.Entry.class));
+
+    /** A listing ends with the chunk that reaches this many machines, which bounds the size of a reply. */
+    private static final int MAX_LISTED_MACHINE_COUNT = 4096;
+
+    private final Long2ObjectAVLTreeMap<MachineIndex.ChunkListing> listingsByChunk = new Long2ObjectAVLTreeMap<>();
+
+    /** Every worker asks for the areas after a restart, and each listing would visit all machines. */
+    private long @Nullable [] cachedAreas;
+
+    /** Returns the value of a chunk's row, which is empty without machines and pending block updates. */
+    public static byte[] encodeRow(Chunk chunk) {
+        return chunk.getMachines().isEmpty() && chunk.getBlockUpdates().isEmpty()
+                ? new byte[0]
+                : CODEC.encode(listEntries(chunk));
+    }
+
+    void restoreRow(Row row) {
+        listingsByChunk.put(row.key(), createListing(new ResourceId(row.key()), CODEC.decode(row.value())));
+        cachedAreas = null;
+    }
+
+    /** Indexes the machines of {@code chunk}, and returns whether the index changed. */
+    public boolean updateChunk(Chunk chunk) {
+        long key = chunk.getId().value();
+        List<MachineIndex.Entry> entries = listEntries(chunk);
+        MachineIndex.ChunkListing previous = entries.isEmpty()
+                ? listingsByChunk.remove(key)
+                : listingsByChunk.put(key, createListing(chunk.getId(), entries));
+        if ((previous == null) != entries.isEmpty()) {
+            cachedAreas = null;
+        }
+        return !entries.equals(previous == null ? List.of() : previous.entries());
+    }
+
+    public MachineIndex.Listing listMachines(AreaId areaId, List<MachineIndex.KnownChunk> knownChunks) {
+        var changedChunks = new ArrayList<MachineIndex.ChunkListing>();
+        var knownDigests = new HashMap<ResourceId, Long>();
+        for (MachineIndex.KnownChunk known : knownChunks) {
+            knownDigests.put(known.chunkId(), known.digest());
+            if (!listingsByChunk.containsKey(known.chunkId().value())) {
+                changedChunks.add(createListing(known.chunkId(), List.of()));
+            }
+        }
+        int machineCount = 0;
+        long endKey = new AreaId(areaId.mortonCode() + 1).getFirstChunk().value();
+        for (MachineIndex.ChunkListing chunk :
+                listingsByChunk.subMap(areaId.getFirstChunk().value(), endKey).values()) {
+            if (!Long.valueOf(chunk.digest()).equals(knownDigests.get(chunk.chunkId()))) {
+                if (machineCount >= MAX_LISTED_MACHINE_COUNT) {
+                    return new MachineIndex.Listing(changedChunks, false);
+                }
+                machineCount += chunk.entries().size();
+                changedChunks.add(chunk);
+            }
+        }
+        return new MachineIndex.Listing(changedChunks, true);
+    }
+
+    /** Returns the Morton codes of the areas that have machines. The caller must not modify them. */
+    public long[] listAreas() {
+        if (cachedAreas == null) {
+            cachedAreas = listingsByChunk
+                    .keySet()
+                    .longStream()
+                    .map(key -> AreaId.ofChunk(new ResourceId(key)).mortonCode())
+                    .distinct()
+                    .toArray();
+        }
+        return cachedAreas;
+    }
+
+    private static MachineIndex.ChunkListing createListing(ResourceId chunkId, List<MachineIndex.Entry> entries) {
+        long digest = 0;
+        for (MachineIndex.Entry entry : entries) {
+            long schedule = ((long) entry.schedule().periodTicks() << Integer.SIZE)
+                    | entry.schedule().phaseTicks();
+            digest = HashCommon.murmurHash3(HashCommon.murmurHash3(digest + entry.blockIndex()) + schedule);
+        }
+        return new MachineIndex.ChunkListing(chunkId, digest, entries);
+    }
+
+    private static List<MachineIndex.Entry> listEntries(Chunk chunk) {
+        Stream<MachineIndex.Entry> machines = chunk.getMachines().int2ObjectEntrySet().stream()
+                .map(machine -> new MachineIndex.Entry(
+                        chunk.getId(), machine.getIntKey(), machine.getValue().schedule()));
+        return Stream.concat(machines, MachineIndex.Entry.ofBlockUpdates(chunk).stream())
+                .toList();
+    }
+}

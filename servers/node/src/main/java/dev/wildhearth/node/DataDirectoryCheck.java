@@ -1,0 +1,104 @@
+package dev.wildhearth.node;
+
+import dev.wildhearth.chunkstore.storage.ClosedDatabase;
+import dev.wildhearth.chunkstore.storage.StoreIdentity;
+import dev.wildhearth.consensus.storage.GroupIdentity;
+import dev.wildhearth.consensus.storage.ReplicaDirectory;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDisk;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses the data directory of another role, and a store's of another world, before anything in it changes. A store
+ * names its world in the name of an empty file, which no damage to contents can alter. Replicas check their own files.
+ */
+record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettings world) {
+    private static final String MARKER_PREFIX = "chunkstore-of-world-";
+
+    void requireOwnDirectory() {
+        Path dataDirectory = directory.getDataDirectory(nodeId);
+        List<String> names = listFileNames();
+        names.stream().filter(this::isForeignFile).findFirst().ifPresent(name -> {
+            throw new ConfigurationException(
+                    "the data directory belongs to another world or role: id=%s instance_id=%d file=%s"
+                            .formatted(nodeId, world.instanceId(), dataDirectory.resolve(name)));
+        });
+        if (nodeId.role() == Role.CHUNKSTORE && !names.contains(getMarkerName())) {
+            StoreIdentity.verifyClosedDatabase(dataDirectory, directory.getTemporaryDirectory(nodeId), world);
+        }
+    }
+
+    /**
+     * Deletes initial state that a repeated copy of an export has put beside the node's own data, so that the node cannot
+     * bootstrap again after it has lost its disk. Must follow {@link #requireOwnDirectory}.
+     */
+    void discardInitialState() throws IOException {
+        Path bootstrapDirectory = directory.getBootstrapDirectory(nodeId);
+        if (Files.notExists(bootstrapDirectory) || hasOwnData()) {
+            DurableFiles.deleteAtomically(bootstrapDirectory);
+        }
+    }
+
+    /** Returns false if only the other replicas can tell, and throws if the files are not this node's. */
+    private boolean hasOwnData() throws IOException {
+        Path dataDirectory = directory.getDataDirectory(nodeId);
+        List<String> names = listFileNames();
+        if (names.stream()
+                .noneMatch(name -> name.startsWith("raft-")
+                        || name.startsWith(ClosedDatabase.DIRECTORY_NAME)
+                        || name.equals(getMarkerName()))) {
+            throw new ConfigurationException("a first start needs an empty data directory: data_directory=%s files=%s"
+                    .formatted(dataDirectory, names));
+        }
+        return nodeId.role() == Role.CHUNKSTORE
+                || !ReplicaDirectory.inspectFiles(
+                                new FileDisk(dataDirectory), new GroupIdentity(world.instanceId(), nodeId.role()))
+                        .needsAdoption();
+    }
+
+    private List<String> listFileNames() {
+        return DurableFiles.listDirectory(directory.getDataDirectory(nodeId)).stream()
+                .map(file -> file.getFileName().toString())
+                .toList();
+    }
+
+    /** Is called once the store has verified its database. A full disk only postpones the marker to the next start. */
+    void markStoreDirectory() {
+        Path marker = directory.getDataDirectory(nodeId).resolve(getMarkerName());
+        try {
+            if (Files.notExists(marker)) {
+                DurableFiles.replaceFile(marker, "");
+            }
+        } catch (UncheckedIOException e) {
+            LoggerFactory.getLogger(DataDirectoryCheck.class).warn("{}", e.getMessage());
+        }
+    }
+
+    private boolean isForeignFile(String name) {
+        boolean isMarker = name.matches(MARKER_PREFIX + "-?\\d+");
+        boolean isStoreFile = isMarker || name.equals(ClosedDatabase.DIRECTORY_NAME);
+        boolean isReplicaFile = name.startsWith("raft-");
+        boolean isPluginFile = name.startsWith("plugin-");
+        return switch (nodeId.role()) {
+            case CHUNKSTORE -> isReplicaFile || isPluginFile || (isMarker && !name.equals(getMarkerName()));
+            case LOCK -> isStoreFile;
+            case COMMITLOG -> isStoreFile || isPluginFile;
+            case WORKER -> isReplicaFile || isStoreFile;
+            case GATEWAY, ADMIN -> isReplicaFile || isStoreFile || isPluginFile;
+        };
+    }
+
+    private String getMarkerName() {
+        return MARKER_PREFIX + world.instanceId();
+    }
+}

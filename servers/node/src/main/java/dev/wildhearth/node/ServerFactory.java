@@ -1,0 +1,91 @@
+package dev.wildhearth.node;
+
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.gateway.websocket.WebSocketServer;
+import dev.wildhearth.launcher.plugin.InitialDeployment;
+import dev.wildhearth.launcher.plugin.PluginReplica;
+import dev.wildhearth.node.plugin.JarRuleSource;
+import dev.wildhearth.protocol.auth.TokenVerifier;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.FileMonitor;
+import dev.wildhearth.runtime.os.BackgroundThreads;
+import dev.wildhearth.runtime.tls.TlsContexts;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+
+/** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
+record ServerFactory(
+        ClusterDirectory directory,
+        ClusterSettings settings,
+        NodeContext context,
+        FileMonitor fileMonitor,
+        ProcessReplacement replacement) {
+    /** Must be called on the node's event loop. */
+    Server createServer() throws IOException, ExecutionException, InterruptedException {
+        new HeapCheck(directory.loadConfig(), context.nodeId()).requireFitInProcess(settings);
+        var directoryCheck = new DataDirectoryCheck(directory, context.nodeId(), settings.world());
+        directoryCheck.requireOwnDirectory();
+        directoryCheck.discardInitialState();
+        var assembly = new ServerAssembly(context, settings.world());
+        return switch (context.nodeId().role()) {
+            case LOCK -> createLockServer(assembly);
+            case COMMITLOG -> assembly.createCommitLog(settings.commitlog(), settings.consensus());
+            case CHUNKSTORE -> {
+                Server store = createChunkStore(assembly);
+                directoryCheck.markStoreDirectory();
+                yield store;
+            }
+            case WORKER -> createWorker(assembly);
+            case GATEWAY -> createGateway(assembly);
+            case ADMIN -> throw new IllegalArgumentException("role has no server: id=" + context.nodeId());
+        };
+    }
+
+    private Server createLockServer(ServerAssembly assembly) {
+        var server = assembly.createLockServer(settings.lock(), settings.consensus());
+        new InitialDeployment(directory).findVersion(context.nodeId()).ifPresent(server::setInitialPlugins);
+        new PluginReplica(context, directory, server::getRollout, server::hasWorkerSession).startReplication();
+        return server;
+    }
+
+    private Server createWorker(ServerAssembly assembly) throws IOException {
+        RulePreloader.runActions();
+        var ruleSource = new JarRuleSource(context, directory, replacement.getBlockingRuleIds(), replacement);
+        return assembly.createWorker(settings.worker(), ruleSource.getInitialRules(), ruleSource);
+    }
+
+    private Server createChunkStore(ServerAssembly assembly)
+            throws IOException, ExecutionException, InterruptedException {
+        // RocksDB's flush and compaction threads inherit the priority of the thread that opens it. Its own option sets
+        // a nice value of 19, at which a busy machine would stall writes.
+        var rows = new FutureTask<>(() -> new RocksRowStore(
+                directory.getDataDirectory(context.nodeId()),
+                settings.world().partitionCount(),
+                settings.chunkstore().databaseMemoryBytes()));
+        BackgroundThreads.startThread("store-open", rows);
+        return assembly.createChunkStore(settings.chunkstore(), rows.get());
+    }
+
+    private Server createGateway(ServerAssembly assembly) throws IOException {
+        TokenVerifier verifier = new TokenVerifierFactory(directory, fileMonitor)
+                .createVerifier(settings.tokens(), settings.world().instanceId());
+        var gateway = assembly.createGateway(settings.gateway(), verifier);
+        var tlsContexts = TlsContexts.createForPlayers(directory, context.nodeId(), fileMonitor);
+        Supplier<SslContext> sslContexts = tlsContexts.createPlayerContexts();
+        InetSocketAddress address =
+                directory.loadConfig().getNode(context.nodeId()).resolvePlayerBindAddress();
+        return new ListeningGateway(
+                context.loop(),
+                gateway,
+                address,
+                () -> WebSocketServer.start(
+                        address, sslContexts, context.loop(), settings.gateway(), gateway::acceptPlayer));
+    }
+}

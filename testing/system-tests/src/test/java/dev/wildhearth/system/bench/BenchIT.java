@@ -1,0 +1,214 @@
+package dev.wildhearth.system.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.wildhearth.bench.cluster.NodeRestarter;
+import dev.wildhearth.bench.cluster.Parallel;
+import dev.wildhearth.bench.coordination.CoordinatorAccess;
+import dev.wildhearth.bench.coordination.CoordinatorClient;
+import dev.wildhearth.bench.result.Json;
+import dev.wildhearth.cli.Main;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterInitializer;
+import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.system.TestClusters;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands on real processes. No assertion depends on speed, so none uses the exit code of {@code bench}. */
+class BenchIT {
+    private static final Path SMOKE_SCENARIO = Path.of("../../scenarios", "smoke.yaml");
+
+    private record Result(int exitCode, String output) {
+        String requireSuccess() {
+            assertThat(exitCode).as(output).isZero();
+            return output;
+        }
+    }
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void demoSurvivesItsFaultsAndDeletesItsCluster() {
+        String output = runCommand("demo", "--output", directory, "--base-port", TestClusters.BASE_PORT)
+                .requireSuccess();
+
+        assertThat(output).contains("Injecting pause", "Injecting kill", "now holds the amulet", "The census balances");
+        assertThat(directory.resolve("bench-cluster")).doesNotExist();
+    }
+
+    @Test
+    void coordinatorCollectsShardsAndPromisesHoldUnderFaults() throws IOException {
+        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), Files.readString(SMOKE_SCENARIO) + """
+                faults:
+                  - {phase: warmup, offset_s: 2, type: partition, direction: outbound, target: {role: worker}, duration_s: 3}
+                  - {phase: steady, offset_s: 2, type: disk_loss, target: {role: storage}, duration_s: 1}
+                  - {phase: steady, offset_s: 2, type: disk_rollback, target: {role: lock, selection: leader}, duration_s: 1}
+                """);
+        Path results = directory.resolve("results");
+        Path accessFile = results.resolve("coordinator.json");
+        CompletableFuture<Result> bench = startCoordinator(scenario, results, "--set=gateway.routing=random");
+        Parallel.runForEach(List.of(0, 1), index -> runShard(scenario, index, accessFile));
+
+        String output = bench.join().output();
+        assertThat(results.resolve("report.json")).as(output).exists();
+        JsonNode report = Json.MAPPER.readTree(results.resolve("report.json").toFile());
+        assertThat(report.get("invariants")).as(output).isNotEmpty().allMatch(JsonNode::booleanValue);
+        assertThat(report.get("unsupported")).as(output).isEmpty();
+        assertThat(report.get("faults")).as(output).hasSize(3);
+        assertThat(report.at("/summary/unplanned_process_exit_count").asDouble(-1))
+                .as(output)
+                .isZero();
+        assertThat(report.at("/summary/redundancy_restored_s").asDouble())
+                .as(output)
+                .isStrictlyBetween(0.0, Double.MAX_VALUE);
+        runCommand("verify", results).requireSuccess();
+
+        Files.delete(results.resolve("histories/shard-1/shard-1.history"));
+        assertThat(runCommand("verify", results).exitCode()).isOne();
+    }
+
+    @Test
+    void reportsSlowNodesOnEditedWorldDespiteLostShard() throws IOException {
+        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), """
+            schema_version: 1
+            name: lost-shard
+            world: {side_chunks: 16, stored_as: edited, chunk_bytes: {distribution: uniform, min: 0, max: 40000}}
+            regions: {town: {center: [0.5, 0.5], size_chunks: [4, 4]}}
+            groups:
+              traders:
+                player_count: 20
+                placement: {region: town}
+                view_radius_chunks: 1
+                arrivals: {process: poisson, edits_per_s: 2}
+                actions: [{type: block_edit}, {type: trade, accept_delay_s: 1}]
+            phases:
+              - {name: steady, duration_s: 10}
+              # Keeps the delay until the pending edits have committed, so that every trace includes it.
+              - {name: drain, duration_s: 15, measured: false, overrides: {traders: {rate_multiplier: 0}}}
+            faults:
+              - {phase: steady, type: slow_network, delay_ms: 200, target: {role: commitlog, selection: all}}
+              - {phase: steady, type: cpu_throttle, running_ms: 40, stopped_ms: 20, target: {role: worker}, duration_s: 3}
+              - {phase: steady, offset_s: 2, type: kill, target: {role: chunkstore}, duration_s: 1}
+            """);
+        Path results = directory.resolve("results");
+        Path accessFile = results.resolve("coordinator.json");
+        CompletableFuture<Result> bench = startCoordinator(scenario, results);
+        CompletableFuture<Void> survivor = Parallel.startTask(() -> runShard(scenario, 0, accessFile));
+        try (var lostShard = new CoordinatorClient(CoordinatorAccess.readFile(accessFile), 1)) {
+            lostShard.awaitStartUnixMillis();
+        }
+        Parallel.awaitResult(survivor);
+
+        String output = bench.join().output();
+        JsonNode report = Json.MAPPER.readTree(results.resolve("report.json").toFile());
+        assertThat(output)
+                .contains("Unchecked: ", "shard_indexes=[1]", "group=traders action=trade")
+                .endsWith("FAILED\n");
+        assertThat(report.get("violations"))
+                .as(output)
+                .singleElement()
+                .asString()
+                .contains("complete_evidence");
+        assertThat(report.get("unsupported")).as(output).isEmpty();
+        assertThat(report.at("/summary/offer_ack_p50_ms").asDouble()).as(output).isGreaterThan(200);
+        assertThat(report.at("/latency_breakdown/0/median_ms/commit_log").asDouble())
+                .as(output)
+                .isGreaterThan(200);
+        assertThat(report.at("/messages_per_edit/sender=gateway protocol=edit").asDouble())
+                .as(output)
+                .isPositive();
+        assertThat(report.at("/summary/redundancy_restored_s").asDouble())
+                .as(output)
+                .isStrictlyBetween(0.0, Double.MAX_VALUE);
+    }
+
+    @Test
+    void botsRunOnAPreparedClusterWithoutACoordinator() {
+        Path root = directory.resolve("cluster");
+        Path results = directory.resolve("results");
+        Path shard = directory.resolve("shard");
+        var spec = new ClusterSpec(
+                3,
+                3,
+                2,
+                2,
+                3,
+                TestClusters.BASE_PORT,
+                false,
+                Map.of("world", Map.of("side_chunks", 48), "lock", Map.of("journal_bytes", 1 << 28)));
+        try (Cluster cluster = Cluster.openTemporary(ClusterInitializer.initializeCluster(root, spec))) {
+            NodeRestarter.startAndAwait(cluster, cluster.getLocalNodes());
+
+            runCommand("bench", SMOKE_SCENARIO, "--prepare-only", "--dir", root, "--shard-count=1", "--output", results)
+                    .requireSuccess();
+            runCommand("bots", SMOKE_SCENARIO, "--dir", root, "--shard-index=0", "--shard-count=1", "--output", shard)
+                    .requireSuccess();
+            String output = runCommand("verify", results, shard, "--dir", root, "--output", results)
+                    .requireSuccess();
+
+            assertThat(output).contains("group=town action=block_edit");
+        }
+    }
+
+    /** Returns once the coordinator of two shards has written its access file. */
+    private static CompletableFuture<Result> startCoordinator(Path scenario, Path results, String... options) {
+        CompletableFuture<Result> bench = CompletableFuture.supplyAsync(
+                () -> runCommand(
+                        "bench",
+                        scenario,
+                        "--output",
+                        results,
+                        "--listen=127.0.0.1:0",
+                        "--shard-count=2",
+                        List.of(options),
+                        TestClusters.OPTIONS),
+                Thread::startVirtualThread);
+        Polling.waitUntil(
+                () -> bench.isDone() || Files.exists(results.resolve("coordinator.json")),
+                Duration.ofMinutes(5),
+                () -> "no access file");
+        assertThat(bench).isNotDone();
+        return bench;
+    }
+
+    private void runShard(Path scenario, int index, Path accessFile) {
+        runCommand(
+                        "bots",
+                        scenario,
+                        "--shard-index",
+                        index,
+                        "--shard-count=2",
+                        "--coordinator",
+                        accessFile,
+                        "--output",
+                        directory.resolve("shard-" + index))
+                .requireSuccess();
+    }
+
+    private static Result runCommand(Object... arguments) {
+        var output = new StringWriter();
+        var writer = new PrintWriter(output, true);
+        int exitCode = Main.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(Stream.of(arguments)
+                        .flatMap(argument -> argument instanceof List<?> list ? list.stream() : Stream.of(argument))
+                        .map(String::valueOf)
+                        .toArray(String[]::new));
+        return new Result(exitCode, output.toString());
+    }
+}
