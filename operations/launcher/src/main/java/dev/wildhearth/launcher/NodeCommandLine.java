@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 
 /** Builds the command that runs a node from this process's class path, sized for sharing a machine. */
 record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collection<NodeId> machineNodes) {
-    private static final String MAIN_CLASS = "dev.wildhearth.node.NodeMain";
+    private static final String MAIN_CLASS = "dev.wildhearth.cli.node.NodeMain";
     private static final double DEFAULT_MEMORY_FRACTION = 0.75;
     /** A node's code, metadata and thread stacks. */
     private static final long FIXED_MIB_PER_NODE = 160;
