@@ -16,3 +16,6 @@ raises the session counter.
 
 **Test.** `LockRollbackTest.appliesEachSavedEditWhenSessionIdIsIssuedAgain`. Without the fix, one case ends with the worker's exit and the
 other with an edit that gets no result. The tester's case now saves 1 to 8.
+
+That test later passed without the claim (core-24), because core-5's fix keeps the lock service from issuing the id again in its cases.
+`SessionClaimTest` gives two clients one session id directly. Without the claim, the second is told that a batch was accepted which the log does not have.

@@ -18,6 +18,7 @@ final class ScriptedWorker implements CommitStream.Listener {
     final CommitStream stream;
     final List<Long> acceptedPositions = new ArrayList<>();
     final List<String> refusalReasons = new ArrayList<>();
+    boolean isSessionRefused;
     private final LogCluster cluster;
     private final Queue<OptionalLong> fenceResults = new ArrayDeque<>();
 
@@ -36,8 +37,12 @@ final class ScriptedWorker implements CommitStream.Listener {
     }
 
     ScriptedWorker(LogCluster cluster) {
+        this(cluster, cluster.openSession());
+    }
+
+    ScriptedWorker(LogCluster cluster, SessionId sessionId) {
         this.cluster = cluster;
-        sessionId = cluster.openSession();
+        this.sessionId = sessionId;
         stream = new CommitStreamClient(cluster.startWorkerNode(), this);
         stream.startSession(sessionId);
     }
@@ -103,5 +108,10 @@ final class ScriptedWorker implements CommitStream.Listener {
     @Override
     public void onBatchRefused(String reason) {
         refusalReasons.add(reason);
+    }
+
+    @Override
+    public void onSessionRefused() {
+        isSessionRefused = true;
     }
 }
