@@ -66,7 +66,7 @@ final class ProcessReplacement implements RuleFaultListener {
 
     /** Must be called before {@link #startThreads}, and before a plug-in can fill the heap. */
     void prepareImage() throws IOException {
-        image = createImage(REPLACED_FLAG);
+        image = new ProcessImage(listMissingFlags(REPLACED_FLAG));
     }
 
     /** Must be called by a thread that is not pinned, because the new process inherits its processors. */
@@ -85,7 +85,8 @@ final class ProcessReplacement implements RuleFaultListener {
     @Override
     public void onEventLoopBlocked(int ruleId) {
         try {
-            image = createImage(REPLACED_FLAG, BLOCKING_RULE_PREFIX + ruleId);
+            image = requireNonNull(image)
+                    .withExtraArguments(listMissingFlags(REPLACED_FLAG, BLOCKING_RULE_PREFIX + ruleId));
         } catch (IOException e) {
             LOGGER.warn("cannot pass the blocking rule to the next process: ruleId={} cause={}", ruleId, e.toString());
         } finally {
@@ -130,9 +131,8 @@ final class ProcessReplacement implements RuleFaultListener {
         return false;
     }
 
-    private ProcessImage createImage(String... requiredFlags) throws IOException {
-        return new ProcessImage(
-                Stream.of(requiredFlags).filter(flag -> !flags.contains(flag)).toList());
+    private List<String> listMissingFlags(String... requiredFlags) {
+        return Stream.of(requiredFlags).filter(flag -> !flags.contains(flag)).toList();
     }
 
     private void handOverOnRequest(Runnable handover) {

@@ -38,12 +38,17 @@ public final class ProcessImage {
             "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
-    private final Path executable = Files.readSymbolicLink(PROCESS_DIRECTORY.resolve("exe"));
+    private final Path executable;
     private final long executableAddress;
     private final long argumentsAddress;
 
     /** Prepares this process's command line, followed by {@code extraArguments}. Its native memory is never freed. */
     public ProcessImage(List<String> extraArguments) throws IOException {
+        this(Files.readSymbolicLink(PROCESS_DIRECTORY.resolve("exe")), extraArguments);
+    }
+
+    private ProcessImage(Path executable, List<String> extraArguments) throws IOException {
+        this.executable = executable;
         // The arguments stay bytes, because they need not be valid in the platform's encoding.
         byte[] commandLine = Files.readAllBytes(PROCESS_DIRECTORY.resolve("cmdline"));
         Arena arena = Arena.global();
@@ -68,6 +73,14 @@ public final class ProcessImage {
         } catch (Throwable e) {
             throw new IOException("cannot call the C library", e);
         }
+    }
+
+    /**
+     * Returns an image with other {@code extraArguments}. It keeps the executable's path, because {@code /proc/self/exe}
+     * names a deleted file after an upgrade of the JDK.
+     */
+    public ProcessImage withExtraArguments(List<String> extraArguments) throws IOException {
+        return new ProcessImage(executable, extraArguments);
     }
 
     /** Never returns normally. It allocates only if the kernel is older than 5.11, or refuses {@code close_range}. */
