@@ -1,6 +1,6 @@
 # rule-25: Memory of a plug-in's background thread suspends another, correct rule
 
-Open. Found by the model-run tester `t2` on real processes.
+Found by the model-run tester `t2` on real processes.
 
 **Symptom.** Four players used a rule that allocates a temporary array of 64 KiB, while another rule's background task filled the heap and then released it.
 One of their edits got `rule exhausted the heap`, and the next 408 got `rule is suspended after exhausting the heap`, until the handover 5 s later.
@@ -10,7 +10,15 @@ The log named the correct rule. If the task's error filled no heap, all 2,111 ed
 The recovery check of [access-10](access-10.md), which is newer than the tester's run, resumes the rule only if the task has released its memory by then. It runs once.
 Otherwise the suspension lasts until the worker is replaced, which can take 5 minutes if it was replaced before. For an interceptor, that affects every edit that it intercepts.
 
-**Not fixed.** No fix was attempted. Excusing a call that has allocated little would also excuse a rule that retains a little in each call, which risks [rule-20](rule-20.md).
-Repeating the check would shorten the suspension, at the cost of more collections.
+**Rejected.** Excusing a call that has allocated little would also excuse a rule that retains a little in each call, which risks [rule-20](rule-20.md).
+Repeating the check would cost more collections. A limit that follows the sliding baseline would absorb retained memory within a minute.
 
-**Test.** `SmallHeapTest.runsCorrectRuleAfterBackgroundTaskHasReleasedTheHeap` is an expected failure.
+**Fix.** The check keeps the limit that it computed at the fault, and each rejected call compares the heap's usage with it. Usage is an upper bound of the live data,
+so the next ordinary collection ends the suspension. The reason is `worker is out of memory`, for the failed call and during the suspension.
+
+**Limits.** A shared heap cannot attribute memory, so edits are rejected while it is full, and the caller whose allocation failed is still suspended as after a timeout.
+
+**A related test failure.** Under load, `BlockedWorkerIT.rejectsEditThatFillsTheHeapAndReplacesItsWorker` got the suspension's reason instead of the fault's. The first rejection
+was not committed, and the resent edit met the suspension ([loosened tests](../design/loosened-tests.md)). Both rejections are correct, and they now have one reason.
+
+**Test.** `SmallHeapTest.runsCorrectRuleAfterBackgroundTaskHasReleasedTheHeap`, which was an expected failure.

@@ -2,6 +2,8 @@ package dev.wildhearth.node.plugin;
 
 import dev.wildhearth.runtime.config.HeapBudget;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** Decides whether the memory of a call that has exhausted the heap is free again, or its rule has retained it. */
 final class HeapRecoveryCheck {
@@ -29,12 +31,26 @@ final class HeapRecoveryCheck {
         minUsedBytes = Math.min(minUsedBytes, getUsedBytes());
     }
 
-    /** Blocks for a collection, and returns whether the usage is then back at its recent minimum. */
-    boolean verifyRecovery() {
-        long baselineBytes = getBaselineBytes();
+    /**
+     * Blocks for a collection, and returns a condition that holds once the usage has been back at its minimum before the
+     * fault. Usage is an upper bound of the live data, so no further collection is needed. The limit is fixed, because a
+     * later baseline would include retained memory.
+     *
+     * @param onRecovered runs when the condition first holds
+     */
+    BooleanSupplier createRecoveryCondition(Runnable onRecovered) {
+        long limitBytes = Math.min(MAX_USED_BYTES - MAX_GROWTH_BYTES, getBaselineBytes()) + MAX_GROWTH_BYTES;
+        var hasRecovered = new AtomicBoolean();
+        BooleanSupplier condition = () -> {
+            if (!hasRecovered.get() && getUsedBytes() <= limitBytes && !hasRecovered.getAndSet(true)) {
+                onRecovered.run();
+            }
+            return hasRecovered.get();
+        };
         System.gc();
-        long usedBytes = getUsedBytes();
-        return usedBytes <= MAX_USED_BYTES && usedBytes - baselineBytes <= MAX_GROWTH_BYTES;
+        // New garbage could hide the recovery until the next collection.
+        var _ = condition.getAsBoolean();
+        return condition;
     }
 
     private synchronized long getBaselineBytes() {

@@ -104,11 +104,23 @@ public final class RuleGuard {
         if (limit == TimeLimit.ZERO) {
             // A step is deferred, because another machine or block may have caused the suspension.
             throw caller.isRequest()
-                    ? new RuleSuspendedException("rule is suspended after %s: ruleId=%d"
-                            .formatted(maxLimit != TimeLimit.FULL ? "exhausting the heap" : "a timeout", ruleId))
+                    ? new RuleSuspendedException(describeSuspension(maxLimit))
                     : new RuleNotReadyException();
         }
         return limit;
+    }
+
+    private String describeSuspension(TimeLimit maxLimit) {
+        return switch (maxLimit) {
+            case ZERO -> describeHeapExhaustion();
+            case SHORT -> "rule is suspended for this caller after the worker was out of memory: ruleId=" + ruleId;
+            case FULL -> "rule is suspended after a timeout: ruleId=" + ruleId;
+        };
+    }
+
+    /** The JVM does not tell whose memory has filled the heap, so the reason does not blame the rule. */
+    private String describeHeapExhaustion() {
+        return "worker is out of memory: ruleId=" + ruleId;
     }
 
     /** Throws while an abandoned call is loading classes that the next call may need. */
@@ -158,8 +170,10 @@ public final class RuleGuard {
     private RuleFaultException suspendAfterHeapExhaustion() {
         watchdog.onHeapExhausted();
         heapSuspension.recordFault(watchdog::startHeapRecoveryCheck);
-        LOGGER.error("a game rule has exhausted the heap, so this worker will be replaced: ruleId={}", ruleId);
-        return new RuleFaultException("rule exhausted the heap: ruleId=" + ruleId);
+        LOGGER.error(
+                "the heap is exhausted during a call of a game rule, so this worker will be replaced: ruleId={}",
+                ruleId);
+        return new RuleFaultException(describeHeapExhaustion());
     }
 
     private <A, R, E extends Exception> @Nullable R runOnRuleThread(

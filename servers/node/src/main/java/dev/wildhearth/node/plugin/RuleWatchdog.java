@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all plug-in rules of a worker share: the threads that run them, and a thread that checks their timers. */
@@ -64,21 +65,19 @@ final class RuleWatchdog {
         listener.onProcessDamaged();
     }
 
-    /** The result is whether the heap is free again after {@link #onHeapExhausted}. */
-    Future<Boolean> startHeapRecoveryCheck() {
+    /** The result tells whether the heap is free again after {@link #onHeapExhausted}. */
+    Future<BooleanSupplier> startHeapRecoveryCheck() {
         return CompletableFuture.supplyAsync(
-                () -> {
-                    boolean hasRecovered = heapRecoveryCheck.verifyRecovery();
-                    if (hasRecovered) {
-                        allocateReserve();
-                    }
-                    return hasRecovered;
-                },
+                () -> heapRecoveryCheck.createRecoveryCondition(this::allocateReserve),
                 Thread.ofPlatform().name("heap-recovery-check").daemon()::start);
     }
 
     private void allocateReserve() {
-        heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
+        try {
+            heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
+        } catch (OutOfMemoryError _) {
+            // Another thread has filled the heap again, which must not fail the event loop.
+        }
     }
 
     private void checkTimers() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.engine.RuleNotReadyException;
 import dev.wildhearth.node.plugin.SuspendedCallers.TimeLimit;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,11 +17,11 @@ class HeapSuspensionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void defersCallsUntilRecoveryCheckCompletes(boolean hasRecovered) {
-        var check = new CompletableFuture<Boolean>();
+        var check = new CompletableFuture<BooleanSupplier>();
         suspension.recordFault(() -> check);
         assertThatThrownBy(suspension::selectMaxLimit).isInstanceOf(RuleNotReadyException.class);
 
-        check.complete(hasRecovered);
+        check.complete(() -> hasRecovered);
 
         assertThat(suspension.selectMaxLimit()).isEqualTo(hasRecovered ? TimeLimit.SHORT : TimeLimit.ZERO);
     }

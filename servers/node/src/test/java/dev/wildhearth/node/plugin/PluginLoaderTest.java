@@ -159,7 +159,7 @@ class PluginLoaderTest {
         TestWorld world = loadPlugin("System.out.print(new long[Integer.MAX_VALUE].length);");
 
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
-                .isEqualTo("rule exhausted the heap: ruleId=1000");
+                .isEqualTo("worker is out of memory: ruleId=1000");
 
         assertThat(faults.isProcessDamaged).isDone();
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule is suspended");
@@ -210,11 +210,11 @@ class PluginLoaderTest {
                 System.getProperties().put("%s", new long[32 << 20]);
                 System.out.print(new long[Integer.MAX_VALUE].length);
                 """.formatted(markerFile, RETAINED_ARRAY_KEY));
-        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule exhausted the heap");
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("worker is out of memory");
         Files.delete(markerFile);
 
         assertThat(world.runAction(OTHER_ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
-                .isEqualTo("rule is suspended after exhausting the heap: ruleId=1000");
+                .isEqualTo("worker is out of memory: ruleId=1000");
         assertThat(markerFile).doesNotExist();
     }
 

@@ -3,7 +3,6 @@ package dev.wildhearth.node.plugin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.node.plugin.SmallHeapMain.Scenario;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.testing.PluginJars;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Heap faults whose handling depends on the heap's usage. Each case has its own JVM, in which that usage is known. */
 class SmallHeapTest {
-    private static final String EXHAUSTION_REASON = "rule exhausted the heap: ruleId=1000";
+    private static final String EXHAUSTION_REASON = "worker is out of memory: ruleId=1000";
 
     @TempDir
     private Path directory;
@@ -30,16 +29,12 @@ class SmallHeapTest {
     @ParameterizedTest
     @EnumSource(names = {"RETENTION_BY_RULE", "EARLIER_RETENTION"})
     void suspendsRuleForOtherPlayersWhileMemoryIsRetained(Scenario scenario) throws IOException, InterruptedException {
-        assertThat(runScenario(scenario))
-                .containsExactly(EXHAUSTION_REASON, "rule is suspended after exhausting the heap: ruleId=1000");
+        assertThat(runScenario(scenario)).containsExactly(EXHAUSTION_REASON, EXHAUSTION_REASON);
     }
 
     @Test
-    @KnownBug(id = "rule-25", failure = "edit after the release.*rule is suspended after exhausting the heap")
     void runsCorrectRuleAfterBackgroundTaskHasReleasedTheHeap() throws IOException, InterruptedException {
-        assertThat(runScenario(Scenario.RETENTION_BY_BACKGROUND_TASK).getLast())
-                .as("outcome of the edit after the release")
-                .isEqualTo("saved");
+        assertThat(runScenario(Scenario.RETENTION_BY_BACKGROUND_TASK)).containsExactly(EXHAUSTION_REASON, "saved");
     }
 
     /** Returns the outcomes of the scenario's first and last edit. */

@@ -85,7 +85,7 @@ class BlockedWorkerIT {
         String reason =
                 awaitResult(player.submitAsync(createFaultyAction(1001))).reason();
 
-        assertThat(reason).isEqualTo("rule exhausted the heap: ruleId=1001");
+        assertThat(reason).isEqualTo("worker is out of memory: ruleId=1001");
         cluster.waitUntilReplaced();
         saveEdit(player, Actions.grantItems(List.of(), 0, 0));
     }
