@@ -67,6 +67,8 @@ public final class Gateway implements Server {
         new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
         var directory = new GatewayDirectory(context, settings.redirects());
         var commitClock = new CommitClock();
+        var router = new RequestRouter(
+                context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers);
         services = new GatewayServices(
                 loop,
                 settings,
@@ -75,8 +77,8 @@ public final class Gateway implements Server {
                 new PlayerRegistry(loop, settings),
                 directory,
                 new PlayerMover(context, placement, directory, settings.shedLoad()),
-                new RequestRouter(
-                        context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers),
+                router,
+                new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos),
                 new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
                 new MessageService(context),

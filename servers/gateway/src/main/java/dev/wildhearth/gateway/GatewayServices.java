@@ -24,6 +24,7 @@ record GatewayServices(
         GatewayDirectory directory,
         PlayerMover mover,
         RequestRouter router,
+        LoadMonitor load,
         ViewService views,
         PresenceService presence,
         MessageService messages,

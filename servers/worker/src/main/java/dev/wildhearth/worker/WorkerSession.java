@@ -117,6 +117,11 @@ final class WorkerSession implements SliceListener {
                 || !leases.getCache().tryMakeRoom();
     }
 
+    @Override
+    public boolean isStalled(long nowNanos) {
+        return rollout.isPaused() || pipeline.isStalled(nowNanos);
+    }
+
     /** A worker that cannot reach the lock leader does not learn that its session has expired. */
     EditProtocol.Replies selectPingAnswer(long nowNanos) {
         if (!worker.lockSession().isValid() || pipeline.isStalled(nowNanos)) {

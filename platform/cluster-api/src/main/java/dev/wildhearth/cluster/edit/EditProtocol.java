@@ -12,7 +12,7 @@ import java.util.Set;
  */
 public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL = new Protocol<>(
-            "edit", 12, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
+            "edit", 13, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {
@@ -20,19 +20,24 @@ public final class EditProtocol {
         public static final Requests PING = new Requests(List.of());
     }
 
-    /** Replies to many players. Only the answer to a ping sets {@code lacksPartition}. */
-    public record Replies(List<PlayerReply> replies, BatchAdvice advice, boolean lacksPartition) {
+    /**
+     * Replies to many players.
+     *
+     * @param lacksPartition set only in the answer to a ping
+     * @param queueDelayMicros the worker's {@link dev.wildhearth.runtime.QueueDelay}
+     */
+    public record Replies(List<PlayerReply> replies, BatchAdvice advice, boolean lacksPartition, int queueDelayMicros) {
         /** The answer to a ping from a worker that can commit. */
         public static final Replies READY = new Replies(List.of(), BatchAdvice.NONE);
 
         /** Like {@link #READY}, from a worker that cannot read some partition. */
-        public static final Replies PARTLY_READY = new Replies(List.of(), BatchAdvice.NONE, true);
+        public static final Replies PARTLY_READY = new Replies(List.of(), BatchAdvice.NONE, true, 0);
 
         /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
         public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)), BatchAdvice.NONE);
 
         public Replies(List<PlayerReply> replies, BatchAdvice advice) {
-            this(replies, advice, false);
+            this(replies, advice, false, 0);
         }
     }
 

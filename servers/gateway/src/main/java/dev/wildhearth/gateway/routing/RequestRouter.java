@@ -97,6 +97,16 @@ public final class RequestRouter {
         return outage.findProblem(requestsByKey.size());
     }
 
+    /** Returns the lower median of the queueing delays of the workers that this gateway uses. */
+    public long computeMedianDelayNanos() {
+        long[] delays = links.values().stream()
+                .filter(WorkerLink::isInUse)
+                .mapToLong(WorkerLink::getQueueDelayNanos)
+                .sorted()
+                .toArray();
+        return delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
+    }
+
     /** Like unanswered requests, unanswered pings show that this gateway is cut off. */
     void pingWorkers() {
         hasPingedSinceCheck = true;

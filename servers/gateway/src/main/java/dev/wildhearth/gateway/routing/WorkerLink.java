@@ -40,6 +40,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private int readyCheckCount;
 
     private boolean lacksPartition;
+    private long queueDelayNanos;
 
     private final RequestRouter router;
     private final NodeId workerId;
@@ -90,6 +91,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     boolean reachesAllPartitions() {
         return isReady() && !lacksPartition;
+    }
+
+    /** Returns the queueing delay in the worker's latest replies, or 0 if it has been silent for a whole check period. */
+    long getQueueDelayNanos() {
+        return silentCheckCount > 1 ? 0 : queueDelayNanos;
     }
 
     void sendPing() {
@@ -211,6 +217,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         }
         hasAnswered = true;
         advice = message.advice();
+        queueDelayNanos = TimeUnit.MICROSECONDS.toNanos(message.queueDelayMicros());
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();

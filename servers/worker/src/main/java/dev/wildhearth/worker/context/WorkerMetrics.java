@@ -37,6 +37,7 @@ public final class WorkerMetrics {
     public final Metrics.Gauge unscheduledMachines;
     public final Metrics.Gauge cachedResources;
     public final Metrics.Gauge cacheBytes;
+    public final Metrics.Gauge queueDelay;
     public final Metrics.Histogram lockWait;
     public final Metrics.Histogram probeLatency;
     public final Metrics.Histogram commitLatency;
@@ -64,6 +65,8 @@ public final class WorkerMetrics {
         unscheduledMachines = metrics.getGauge("worker_unscheduled_machines", "Machines beyond this worker's limit");
         cachedResources = metrics.getGauge("worker_cached_resources", "Chunks and player records in the cache");
         cacheBytes = metrics.getGauge("worker_cache_bytes", "Estimated size of the cache");
+        queueDelay = metrics.getGauge(
+                "worker_queue_delay_milliseconds", "Minimum queueing delay of the last 100 ms; it shows overload");
         lockWait = metrics.getHistogram(
                 "worker_lock_wait_seconds", "Time that edits which could not run at once waited for resources");
         probeLatency = metrics.getHistogram("worker_probe_seconds", "Time from closing a batch to submitting it");

@@ -56,6 +56,11 @@ final class ActionTask extends PlayerTask {
     }
 
     @Override
+    protected long getArrivalNanos() {
+        return action.arrivalNanos;
+    }
+
+    @Override
     boolean isInHotArea() {
         return action.isInHotArea;
     }

@@ -3,6 +3,7 @@ package dev.wildhearth.worker.player;
 import dev.wildhearth.cluster.edit.BatchAdvice;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.WorkerTrace;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
@@ -10,6 +11,7 @@ import dev.wildhearth.world.GameContent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replies to one gateway. */
@@ -19,6 +21,7 @@ public final class GatewayConnection {
     private List<PlayerReply> replies = new ArrayList<>();
     private BatchAdvice advice = BatchAdvice.NONE;
     private @Nullable GameContent announcedContent;
+    private LongSupplier queueDelayNanos = () -> 0;
     private boolean isClosed;
 
     public GatewayConnection(EventLoop loop, Connection<EditProtocol.Replies> connection) {
@@ -62,8 +65,14 @@ public final class GatewayConnection {
         advice = newAdvice;
     }
 
+    /** Each message of replies reports the current value of {@code source}. */
+    void setQueueDelaySource(LongSupplier source) {
+        queueDelayNanos = source;
+    }
+
     private void flushReplies() {
-        connection.send(new EditProtocol.Replies(replies, advice));
+        connection.send(
+                new EditProtocol.Replies(replies, advice, false, WorkerTrace.toMicros(queueDelayNanos.getAsLong())));
         replies = new ArrayList<>();
     }
 }

@@ -14,6 +14,7 @@ import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Serves the gateways' requests in one session. */
 public final class PlayerService {
@@ -31,6 +32,7 @@ public final class PlayerService {
     private final RequestPrefetcher prefetcher;
     private final PlayerQueues queues;
     private final PlayerTask.Context taskContext;
+    private final LongSupplier queueDelayNanos;
 
     public PlayerService(
             WorkerContext worker,
@@ -44,6 +46,7 @@ public final class PlayerService {
         this.pipeline = pipeline;
         this.rules = rules;
         this.router = router;
+        queueDelayNanos = scheduler::getQueueDelayNanos;
         budgets = new PlayerBudgets(worker.settings().limits().playerCostPerSecond());
         timeBudget = new RuleTimeBudget(worker.loop());
         admission = new AdmissionPolicy(worker, router, largeEdits, budgets);
@@ -64,6 +67,7 @@ public final class PlayerService {
     }
 
     private void admitMessage(List<PlayerRequest> requests, GatewayConnection gateway) {
+        gateway.setQueueDelaySource(queueDelayNanos);
         if (advisor.recordMessage(gateway, requests.size())) {
             gateway.setAdvice(advisor.createAdvice(pipeline.getBatchInterval()));
             pipeline.closeAfterBacklog();

@@ -26,13 +26,15 @@ public final class EditScheduler implements SessionLeases.Listener {
     private final LeaseWaiters waiters = new LeaseWaiters();
     private final WorkerContext worker;
     private final SessionLeases leases;
+    private final BacklogMeter backlog;
     private final RunQueue runQueue;
     private final MemoryLimiter memory;
 
     public EditScheduler(WorkerContext worker, SliceListener sliceListener, LargeEditLimiter largeEdits) {
         this.worker = worker;
         leases = new SessionLeases(worker, this);
-        runQueue = new RunQueue(worker.loop(), sliceListener, largeEdits, this::dispatchEdit);
+        backlog = new BacklogMeter(worker.metrics().queueDelay);
+        runQueue = new RunQueue(worker.loop(), sliceListener, largeEdits, backlog, this::dispatchEdit);
         memory = new MemoryLimiter(
                 leases, waitingEdits, worker.settings().limits().editBytes(), this::preemptEdit);
     }
@@ -62,6 +64,11 @@ public final class EditScheduler implements SessionLeases.Listener {
 
     public boolean hasBacklog() {
         return runQueue.hasBacklog();
+    }
+
+    /** Returns this worker's {@link dev.wildhearth.runtime.QueueDelay}. */
+    public long getQueueDelayNanos() {
+        return backlog.getDelayNanos();
     }
 
     public void resumeExecution() {

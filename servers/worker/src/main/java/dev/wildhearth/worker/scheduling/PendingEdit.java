@@ -62,6 +62,11 @@ public abstract class PendingEdit {
 
     public abstract ResourceSet getResources();
 
+    /** Returns when a player's edit reached this worker, or 0 for other work. */
+    protected long getArrivalNanos() {
+        return 0;
+    }
+
     /** Returns a value that is equal for each attempt at this stage of the edit, in any session. */
     protected abstract Object createFailureKey();
 

@@ -29,6 +29,7 @@ final class RunQueue {
     private final EventLoop loop;
     private final SliceListener listener;
     private final LargeEditLimiter largeEdits;
+    private final BacklogMeter backlog;
     private final Consumer<PendingEdit> runner;
     private boolean isSliceScheduled;
     private long sliceCount;
@@ -36,7 +37,13 @@ final class RunQueue {
     /** The current player's consecutive edits, including the running one. */
     private int consecutiveCount;
 
-    RunQueue(EventLoop loop, SliceListener listener, LargeEditLimiter largeEdits, Consumer<PendingEdit> runner) {
+    RunQueue(
+            EventLoop loop,
+            SliceListener listener,
+            LargeEditLimiter largeEdits,
+            BacklogMeter backlog,
+            Consumer<PendingEdit> runner) {
+        this.backlog = backlog;
         this.largeEdits = largeEdits;
         this.loop = loop;
         this.listener = listener;
@@ -112,7 +119,8 @@ final class RunQueue {
     }
 
     private void runSlice() {
-        long deadlineNanos = loop.getMonotonicNanos() + SLICE_NANOS;
+        long nowNanos = loop.getMonotonicNanos();
+        long deadlineNanos = nowNanos + SLICE_NANOS;
         sliceCount++;
         PendingEdit.Priority preferred = PRIORITIES.get(
                 sliceCount % SLICES_PER_BOOST == 0
@@ -122,18 +130,27 @@ final class RunQueue {
             PendingEdit.Priority priority = listener.isPaused() ? null : selectPriority(preferred);
             if (priority == null) {
                 isSliceScheduled = false;
-                listener.onSliceEnded(true);
+                finishSlice(true, nowNanos);
                 return;
             }
             PendingEdit edit = getQueue(priority).remove();
             edit.isQueued = false;
             consecutiveCount = edit.predecessorCount + 1;
+            if (edit.getArrivalNanos() != 0) {
+                backlog.recordWait(nowNanos - edit.getArrivalNanos());
+            }
             runner.accept(edit);
-            if (loop.getMonotonicNanos() > deadlineNanos) {
+            nowNanos = loop.getMonotonicNanos();
+            if (nowNanos > deadlineNanos) {
                 break;
             }
         }
-        listener.onSliceEnded(false);
+        finishSlice(false, nowNanos);
         loop.schedule(Duration.ZERO, this::runSlice);
+    }
+
+    private void finishSlice(boolean isDrained, long nowNanos) {
+        backlog.finishSlice(hasBacklog() && !listener.isStalled(nowNanos), nowNanos);
+        listener.onSliceEnded(isDrained);
     }
 }

@@ -1,0 +1,52 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.QueueDelay;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/** Measures this gateway's {@link QueueDelay}: how long a task waits for the event loop, plus the transport's queues. */
+final class LoadMonitor {
+    private static final Duration PROBE_PERIOD = Duration.ofMillis(20);
+
+    private final EventLoop loop;
+    private final QueueDelay queueDelay;
+    private final LongSupplier workerDelayNanos;
+
+    /** The longest wait in the transport's queues that was reported since the last probe. */
+    private long transportDelayNanos;
+
+    LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos) {
+        this.loop = loop;
+        this.workerDelayNanos = workerDelayNanos;
+        queueDelay = new QueueDelay(metrics.getGauge(
+                "gateway_queue_delay_milliseconds", "Minimum queueing delay of the last 100 ms; it shows overload"));
+        scheduleProbe();
+    }
+
+    long getGatewayDelayNanos() {
+        return queueDelay.getDelayNanos();
+    }
+
+    /** Adds the delay of the median worker, so that one overloaded town does not count. */
+    long computeClusterDelayNanos() {
+        return getGatewayDelayNanos() + workerDelayNanos.getAsLong();
+    }
+
+    void recordTransportDelay(long delayNanos) {
+        transportDelayNanos = Math.max(transportDelayNanos, delayNanos);
+    }
+
+    private void scheduleProbe() {
+        long dueNanos = loop.getMonotonicNanos() + PROBE_PERIOD.toNanos();
+        loop.schedule(PROBE_PERIOD, () -> loop.execute(() -> finishProbe(dueNanos)));
+    }
+
+    private void finishProbe(long dueNanos) {
+        long nowNanos = loop.getMonotonicNanos();
+        queueDelay.recordDelay(Math.max(0, nowNanos - dueNanos) + transportDelayNanos, nowNanos);
+        transportDelayNanos = 0;
+        scheduleProbe();
+    }
+}
