@@ -15,8 +15,6 @@ import dev.wildhearth.protocol.Items;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.NaturalBlocks;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,9 +24,6 @@ import java.util.stream.IntStream;
 
 /** One bot's block edits and explosions. */
 final class BlockBehaviour {
-    private static final int BUILDING_BLOCK_COUNT =
-            (BlockPosition.WORLD_HEIGHT << 8) - WorldLayout.FIRST_BUILDING_BLOCK_INDEX;
-
     /** A bot with an empty inventory mines the layers from y=4 to 19, which no explosion reaches. */
     private static final int MIN_MINED_BLOCK_INDEX = 4 << 8;
 
@@ -36,15 +31,12 @@ final class BlockBehaviour {
 
     private final BotSession session;
 
-    /** Each player builds at its own index in every chunk, so its own edits determine what is there. */
-    private final int blockIndex;
-
-    private final LongSet occupiedChunkIds = new LongOpenHashSet();
+    private final BuildingSites sites;
     private boolean holdsSingleItem = true;
 
     BlockBehaviour(BotSession session) {
         this.session = session;
-        blockIndex = WorldLayout.FIRST_BUILDING_BLOCK_INDEX + session.player().index() % BUILDING_BLOCK_COUNT;
+        sites = new BuildingSites(session.player());
     }
 
     boolean editBlock(Action action, ScheduledEdit edit) {
@@ -86,7 +78,7 @@ final class BlockBehaviour {
         var results = new ArrayList<EditResult>();
         for (ChunkPoint chunk : List.of(near, far)) {
             BlockPosition position = chunk.getBlock(
-                    WorldLayout.FIRST_BUILDING_BLOCK_INDEX + session.random().nextInt(BUILDING_BLOCK_COUNT));
+                    WorldLayout.FIRST_BUILDING_BLOCK_INDEX + session.random().nextInt(BuildingSites.BLOCK_COUNT));
             session.submitEdit(
                     edit.withChunks(List.of(chunk)),
                     Actions.placeBlock(toMessage(position), Stock.SINGLE_ITEM_TYPE),
@@ -101,26 +93,28 @@ final class BlockBehaviour {
         }
     }
 
-    /** If the assumed state of the block is wrong, the edit is rejected and the assumption is then right. */
     private void placeOrBreak(ChunkPoint chunk, ScheduledEdit edit) {
-        BlockPosition position = chunk.getBlock(blockIndex);
-        if (occupiedChunkIds.remove(chunk.getId().value())) {
-            session.submitEdit(edit, Actions.breakBlock(toMessage(position)), _ -> {});
+        BuildingSites.Site site = sites.reserveSite(chunk);
+        BlockPosition position = site.position();
+        if (site.isOccupied()) {
+            session.submitEdit(
+                    edit, Actions.breakBlock(toMessage(position)), result -> sites.releaseSite(site, result.status()));
             return;
         }
         Items item = session.inventory()
                 .chooseItems(1, Scenario.World.MAX_ITEM_TYPE_COUNT, session.random())
                 .orElse(null);
         if (item == null) {
+            sites.releaseSite(site, EditResult.Status.NOT_SENT);
             BlockPosition minedPosition =
                     chunk.getBlock(session.random().nextInt(MIN_MINED_BLOCK_INDEX, END_MINED_BLOCK_INDEX));
             session.submitEdit(edit, Actions.breakBlock(toMessage(minedPosition)), _ -> {});
             return;
         }
-        occupiedChunkIds.add(chunk.getId().value());
         session.inventory().reserveItems(item);
         session.submitEdit(edit, Actions.placeBlock(toMessage(position), item.getType()), result -> {
             session.inventory().releaseItems(item);
+            sites.releaseSite(site, result.status());
             recordSave(position, item.getType(), edit, result);
         });
     }

@@ -44,6 +44,7 @@ final class Bot implements ClientListener {
     private final ViewTimer viewTimer;
     private final EditTracer tracer;
     private final ReconnectTimer reconnectTimer;
+    private final PlayerPhases phases;
     private final BlockBehaviour blocks;
     private final ContainerBehaviour containers;
     private final TradeBehaviour trades;
@@ -55,6 +56,7 @@ final class Bot implements ClientListener {
     private double sentPositionSeconds;
     private int sentTeleportCount;
     private long receivedBytes;
+    private boolean hasLeftLoginQueue;
 
     Bot(ShardContext shard, Player player, Transport sockets, String token, ClientListener history) {
         this.shard = shard;
@@ -93,7 +95,8 @@ final class Bot implements ClientListener {
         inventory = new SlotView(shard.population().getLayout().computeInventory(player.index()));
         reconnectTimer = new ReconnectTimer(shard, player);
         tracer = new EditTracer(shard, transport);
-        var session = new BotSession(shard, player, client, inventory, tracer, random);
+        phases = new PlayerPhases(shard, player);
+        var session = new BotSession(shard, player, client, inventory, tracer, phases, random);
         blocks = new BlockBehaviour(session);
         containers = new ContainerBehaviour(session);
         trades = new TradeBehaviour(session);
@@ -108,9 +111,14 @@ final class Bot implements ClientListener {
         return client;
     }
 
-    /** Returns whether the bot is online with a complete view and no pending edit. */
+    /** Returns whether the bot is online with a complete view and no pending edit, or has left the login queue. */
     boolean isSettled() {
-        return client.isConnected() && viewTimer.isComplete() && client.getPendingEditCount() == 0;
+        return hasLeftLoginQueue
+                || (client.isConnected() && viewTimer.isComplete() && client.getPendingEditCount() == 0);
+    }
+
+    boolean isQueued() {
+        return viewTimer.isQueued();
     }
 
     long takeReceivedBytes() {
@@ -178,6 +186,23 @@ final class Bot implements ClientListener {
         viewTimer.recordUnfinishedLoads();
         reconnectTimer.recordUnfinishedReconnect();
         client.close();
+        phases.recordSamples();
+    }
+
+    void endPhase() {
+        phases.endPhase();
+        leaveLoginQueueAfterRun();
+    }
+
+    /** Position 0 is the admission. */
+    public void onQueuePosition(int position) {
+        phases.handleQueuePosition();
+        if (position == 0) {
+            viewTimer.handleAdmission();
+        } else if (client.getPlayerId() == 0) {
+            viewTimer.enterLoginQueue();
+            leaveLoginQueueAfterRun();
+        }
     }
 
     @Override
@@ -187,6 +212,8 @@ final class Bot implements ClientListener {
                     .recordUnsupported("groups.%s.view_radius_chunks: the gateway allows %d"
                             .formatted(player.group().name(), welcome.getViewRadiusChunks()));
         }
+        phases.setOnline(true);
+        viewTimer.handleAdmission();
         reconnectTimer.handleConnection(client.getPendingEditCount());
     }
 
@@ -197,7 +224,8 @@ final class Bot implements ClientListener {
         viewTimer.applyFrame(frame, nowMicros);
         tracer.applyFrame(frame);
         if (isSampledViewer) {
-            frame.getChunkDeltas().forEach(delta -> shard.visibility().recordDelta(player, delta, nowMicros));
+            frame.getChunkDeltas()
+                    .forEach(delta -> shard.visibility().recordDelta(player, sentPosition, delta, nowMicros));
         }
         frame.getOtherFields().getContainerUpdatesList().forEach(containers::applyUpdate);
         for (PlayerUpdate update : frame.getOtherFields().getPlayerUpdatesList()) {
@@ -217,15 +245,27 @@ final class Bot implements ClientListener {
 
     @Override
     public void onConnectionLost(String reason) {
+        phases.setOnline(false);
         reconnectTimer.handleConnectionLoss();
     }
 
     @Override
     public void onClosed(Disconnect cause) {
+        phases.setOnline(false);
         if (cause.getCode() != Disconnect.Code.CODE_UNSPECIFIED) {
             shard.recorder()
                     .recordError("a gateway ended a session: group=%s code=%s message=%s"
                             .formatted(player.group().name(), cause.getCode(), cause.getMessage()));
+        }
+    }
+
+    /** A full cluster need not admit everyone, so the drain does not wait for a player who was never admitted. */
+    private void leaveLoginQueueAfterRun() {
+        if (viewTimer.isQueued()
+                && shard.clock().getMicros()
+                        >= (long) (shard.population().getScenario().getDurationSeconds() * 1e6)) {
+            hasLeftLoginQueue = true;
+            client.close();
         }
     }
 

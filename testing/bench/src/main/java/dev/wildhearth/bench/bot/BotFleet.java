@@ -102,6 +102,10 @@ final class BotFleet {
         botsByPlayerIndex.values().forEach(Bot::schedulePlay);
         for (Phase phase : shard.population().getScenario().phases()) {
             IntStream.range(0, phase.bursts().size()).forEach(burstIndex -> scheduleBurst(phase, burstIndex));
+            shard.clock()
+                    .scheduleAt(
+                            phase.getEndSeconds(),
+                            _ -> botsByPlayerIndex.values().forEach(Bot::endPhase));
         }
         scheduleTrafficSample(1);
         botsByPlayerIndex.values().stream().findFirst().ifPresent(bot -> scheduleReadLagSample(bot.getPlayer(), 0));
@@ -162,7 +166,7 @@ final class BotFleet {
     private void scheduleTrafficSample(int endSecond) {
         shard.clock().scheduleAt(endSecond, endMicros -> {
             botsByPlayerIndex.values().stream()
-                    .filter(bot -> bot.getPlayer().loginSeconds() < endSecond)
+                    .filter(bot -> bot.getPlayer().loginSeconds() < endSecond && !bot.isQueued())
                     .collect(Collectors.groupingBy(bot -> bot.getPlayer().sampleGroup()))
                     .forEach((groupIndex, bots) -> shard.recorder()
                             .recordSample(new Sample.Traffic(

@@ -16,14 +16,19 @@ record BotSession(
         WildhearthClient client,
         SlotView inventory,
         EditTracer tracer,
+        PlayerPhases phases,
         RandomGenerator random) {
     void submitEdit(ScheduledEdit edit, Action request, Consumer<EditResult> callback) {
         long submitMicros = shard.clock().getMicros();
         client.submit(request, result -> {
             tracer.recordTrace(edit, edit.type().getName(), submitMicros, result);
-            shard.recorder().recordEdit(edit, result);
+            recordEdit(edit, result);
             callback.accept(result);
         });
+    }
+
+    void recordEdit(ScheduledEdit edit, EditResult result) {
+        phases.countEdit(shard.recorder().recordEdit(edit, result));
     }
 
     TargetChooser.Chooser createChooser(ScheduledEdit edit) {

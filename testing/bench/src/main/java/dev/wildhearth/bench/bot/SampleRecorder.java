@@ -65,27 +65,30 @@ final class SampleRecorder {
                 new Sample.Interval(metric, Math.max(0, startMicros), Latencies.INFINITE_MICROS, player.sampleGroup()));
     }
 
-    void recordEdit(ScheduledEdit edit, EditResult result) {
+    Sample.Edit recordEdit(ScheduledEdit edit, EditResult result) {
         long durationMicros = clock.getMicros() - edit.scheduledMicros();
         Sample.Outcome outcome =
                 switch (durationMicros > EDIT_TIMEOUT.toMillis() * 1000 ? EditResult.Status.UNKNOWN : result.status()) {
                     case SAVED -> Sample.Outcome.SAVED;
                     case REJECTED -> Sample.Outcome.REJECTED;
-                    case EXPIRED -> Sample.Outcome.EXPIRED;
-                    case NOT_SENT, UNKNOWN -> Sample.Outcome.TIMED_OUT;
+                    case EXPIRED -> result.sequenceNumber() == 0 ? Sample.Outcome.REFUSED : Sample.Outcome.EXPIRED;
+                    case NOT_SENT -> Sample.Outcome.REFUSED;
+                    case UNKNOWN -> Sample.Outcome.TIMED_OUT;
                 };
         if (outcome == Sample.Outcome.REJECTED) {
             rejectionCounts.merge(
                     Names.formatName(edit.type()) + ": " + result.reason().split(":", 2)[0], 1L, Long::sum);
         }
-        output.accept(new Sample.Edit(
+        var sample = new Sample.Edit(
                 edit.scheduledMicros(),
                 durationMicros,
                 edit.groupIndex(),
                 edit.type(),
                 outcome,
                 result.lockWaitMicros(),
-                edit.chunkIds()));
+                edit.chunkIds());
+        output.accept(sample);
+        return sample;
     }
 
     /** Like an edit's {@code ack}, an offer's excludes rule rejections and is infinite for a failure. */

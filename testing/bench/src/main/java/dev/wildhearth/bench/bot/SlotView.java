@@ -6,7 +6,9 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Slot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -14,8 +16,14 @@ import java.util.random.RandomGenerator;
 final class SlotView {
     private static final int CANDIDATE_COUNT = 3;
 
+    private record ItemKey(int type, long uniqueId) {
+        ItemKey(Items items) {
+            this(items.getType(), items.getUniqueId());
+        }
+    }
+
     private final List<Items> slots = new ArrayList<>();
-    private final List<Items> reservations = new ArrayList<>(0);
+    private final Map<ItemKey, Integer> reservedCounts = new HashMap<>(2);
 
     SlotView(Stock initialStock) {
         slots.addAll(initialStock.listItems());
@@ -34,11 +42,12 @@ final class SlotView {
     }
 
     void reserveItems(Items items) {
-        reservations.add(items);
+        reservedCounts.merge(new ItemKey(items), items.getCount(), Integer::sum);
     }
 
     void releaseItems(Items items) {
-        reservations.remove(items);
+        reservedCounts.computeIfPresent(
+                new ItemKey(items), (_, count) -> count > items.getCount() ? count - items.getCount() : null);
     }
 
     boolean isEmpty() {
@@ -71,12 +80,6 @@ final class SlotView {
     }
 
     private int countAvailable(Items items) {
-        int count = items.getCount();
-        for (Items reserved : reservations) {
-            if (reserved.getType() == items.getType() && reserved.getUniqueId() == items.getUniqueId()) {
-                count -= reserved.getCount();
-            }
-        }
-        return Math.max(0, count);
+        return Math.max(0, items.getCount() - reservedCounts.getOrDefault(new ItemKey(items), 0));
     }
 }

@@ -106,7 +106,7 @@ final class TradeBehaviour {
                             () -> offered.forEach(session.inventory()::releaseItems));
             session.shard().recorder().recordOffer(session.player(), edit, result);
             if (!result.isSaved()) {
-                session.shard().recorder().recordEdit(edit, result);
+                session.recordEdit(edit, result);
             }
         });
     }

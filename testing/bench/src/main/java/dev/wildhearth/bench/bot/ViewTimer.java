@@ -12,7 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
-/** Times the arrival of the chunks in one bot's view. It keeps no chunk contents. */
+/** Times one bot's wait in the login queue, and the arrival of the chunks in its view. It keeps no chunk contents. */
 final class ViewTimer {
     private static final long NOT_LOADING = Long.MIN_VALUE;
 
@@ -23,6 +23,7 @@ final class ViewTimer {
     private final Long2LongOpenHashMap entryTimesByMissingChunk = new Long2LongOpenHashMap();
     private Rectangle view = new Rectangle(0, 0, 0, 0);
     private long viewLoadStartMicros = NOT_LOADING;
+    private boolean isQueued;
 
     ViewTimer(ShardContext shard, Player player) {
         this.shard = shard;
@@ -35,6 +36,27 @@ final class ViewTimer {
         return entryTimesByMissingChunk.isEmpty();
     }
 
+    /** Returns whether the first login has had a queue position, and no admission yet. */
+    boolean isQueued() {
+        return isQueued;
+    }
+
+    /** Call it only before the first login. The time since the login request then counts as {@code login_wait}. */
+    void enterLoginQueue() {
+        isQueued = true;
+    }
+
+    /** Restarts the loads of a player who has waited in the login queue. */
+    void handleAdmission() {
+        if (isQueued) {
+            isQueued = false;
+            shard.recorder().recordInterval(Metric.Latency.LOGIN_WAIT, player, getLoginMicros());
+            long nowMicros = shard.clock().getMicros();
+            viewLoadStartMicros = nowMicros;
+            entryTimesByMissingChunk.long2LongEntrySet().forEach(entry -> entry.setValue(nowMicros));
+        }
+    }
+
     /** Moves the view. A chunk that leaves it before it arrived is sampled with the time that it was missing. */
     void moveView(ChunkPoint center, int radiusChunks, boolean isTeleport) {
         Rectangle newView = world.cropAround(center, radiusChunks);
@@ -42,7 +64,7 @@ final class ViewTimer {
             return;
         }
         long nowMicros = shard.clock().getMicros();
-        if (isTeleport) {
+        if (isTeleport && !isQueued) {
             finishViewLoad();
             viewLoadStartMicros = nowMicros;
         }
@@ -86,6 +108,10 @@ final class ViewTimer {
     }
 
     void recordUnfinishedLoads() {
+        if (isQueued) {
+            shard.recorder().recordUnfinishedInterval(Metric.Latency.LOGIN_WAIT, player, getLoginMicros());
+            return;
+        }
         entryTimesByMissingChunk
                 .values()
                 .forEach((long entryMicros) ->
@@ -105,7 +131,14 @@ final class ViewTimer {
     }
 
     private void finishChunkLoad(long chunkId) {
-        shard.recorder().recordInterval(Metric.Latency.CHUNK_LOAD, player, entryTimesByMissingChunk.remove(chunkId));
+        long entryMicros = entryTimesByMissingChunk.remove(chunkId);
+        if (!isQueued) {
+            shard.recorder().recordInterval(Metric.Latency.CHUNK_LOAD, player, entryMicros);
+        }
+    }
+
+    private long getLoginMicros() {
+        return (long) (player.loginSeconds() * 1e6);
     }
 
     private void finishViewLoad() {

@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.bot;
 
+import dev.wildhearth.bench.layout.ChunkPoint;
 import dev.wildhearth.bench.layout.WorldLayout;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.result.Sample;
@@ -29,6 +30,7 @@ final class VisibilitySampler {
     private static final int MIN_CENTER_BLOCK_INDEX = 48 << 8;
     private static final int END_CENTER_BLOCK_INDEX = 144 << 8;
     private static final int NOT_SAMPLED = 0;
+    private static final int MAX_NEAR_DISTANCE_CHUNKS = 2;
 
     private final SampleRecorder recorder;
     private final int changePeriod;
@@ -61,12 +63,19 @@ final class VisibilitySampler {
         }
     }
 
-    void recordDelta(Player viewer, ChunkUpdate delta, long timeMicros) {
+    void recordDelta(Player viewer, BlockPosition viewerPosition, ChunkUpdate delta, long timeMicros) {
         long chunkId = ResourceId.ofChunk(delta.getChunkX(), delta.getChunkZ()).value();
         for (int index = 0; index < delta.getBlockChangeCount(); index++) {
             int changeKey = selectChange(chunkId, delta.getBlockChange(index));
             if (changeKey != NOT_SAMPLED) {
-                recorder.recordSample(new Sample.ChangeReceived(chunkId, changeKey, timeMicros, viewer.sampleGroup()));
+                int distanceChunks = ChunkPoint.ofBlock(viewerPosition)
+                        .computeDistance(new ChunkPoint(delta.getChunkX(), delta.getChunkZ()));
+                recorder.recordSample(new Sample.ChangeReceived(
+                        chunkId,
+                        changeKey,
+                        timeMicros,
+                        viewer.sampleGroup(),
+                        distanceChunks <= MAX_NEAR_DISTANCE_CHUNKS));
             }
         }
     }

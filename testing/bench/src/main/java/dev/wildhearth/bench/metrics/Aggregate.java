@@ -12,12 +12,22 @@ final class Aggregate {
     long scheduledCount;
     long failedCount;
     long rejectedCount;
+    long goodputCount;
 
     /** Counted at the time of the acknowledgement; everything else is counted at its start. */
     long savedCount;
 
     long egressBytes;
     long playerSeconds;
+
+    // Players are counted in the last segment of each phase.
+    long onlinePlayerCount;
+    long unansweredLoginCount;
+
+    /** The online players with enough edits to count as starved if none is goodput. */
+    long activePlayerCount;
+
+    long starvedPlayerCount;
 
     Latencies getLatencies(Metric.Latency metric) {
         return latencies.computeIfAbsent(metric, _ -> new Latencies());

@@ -25,8 +25,8 @@ public record LimitEvaluator(Measurements measurements) {
     public static final String ALL_CLASSES = "all";
 
     /** Events that need not occur. One that starts and never ends is sampled as infinite, so none is no violation. */
-    private static final Set<Latency> OPTIONAL_EVENTS =
-            EnumSet.of(Latency.RECONNECT, Latency.CHUNK_LOAD, Latency.VIEW_LOAD, Latency.FIRST_CHUNK_EDIT_ACK);
+    private static final Set<Latency> OPTIONAL_EVENTS = EnumSet.of(
+            Latency.RECONNECT, Latency.CHUNK_LOAD, Latency.VIEW_LOAD, Latency.FIRST_CHUNK_EDIT_ACK, Latency.LOGIN_WAIT);
 
     /** Returns one result for each non-empty class, or one without a value if all are empty. */
     public List<LimitResult> evaluateLimit(Limit limit) {

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Merges the samples of all shards and the machine steps of all workers into histograms by time and class. */
 public final class Measurements {
+    private static final int MIN_ACTIVE_PLAYER_EDIT_COUNT = 20;
+
     private final Scenario scenario;
     private final RunRecord run;
     private final List<SampleClass> groups;
@@ -124,6 +126,7 @@ public final class Measurements {
                 }
             }
             case Sample.Interval interval -> addInterval(interval);
+            case Sample.PlayerPhase player -> addPlayerPhase(player);
             case Sample.ChangeSaved save -> visibility.addSave(save, clockDriftRatio);
             case Sample.ChangeReceived receipt -> visibility.addReceipt(receipt, clockDriftRatio);
             case Sample.ChunkRead read ->
@@ -179,16 +182,18 @@ public final class Measurements {
 
     private static void addOutcome(Sample.Edit edit, Aggregate aggregate) {
         aggregate.scheduledCount++;
+        aggregate.goodputCount += edit.isGoodput() ? 1 : 0;
         if (edit.outcome() == Sample.Outcome.REJECTED) {
             aggregate.rejectedCount++;
         } else {
             aggregate.failedCount += edit.outcome() == Sample.Outcome.SAVED ? 0 : 1;
             aggregate.getLatencies(Latency.ACK).recordMicros(getAckMicros(edit), 1);
         }
-        if (edit.outcome() == Sample.Outcome.TIMED_OUT) {
-            aggregate.getLatencies(Latency.OUTCOME).recordMicros(Latencies.INFINITE_MICROS, 1);
-        } else {
-            aggregate.getLatencies(Latency.OUTCOME).recordMicros(edit.durationMicros(), 1);
+        boolean hasTimedOut = edit.outcome() == Sample.Outcome.TIMED_OUT;
+        aggregate
+                .getLatencies(Latency.OUTCOME)
+                .recordMicros(hasTimedOut ? Latencies.INFINITE_MICROS : edit.durationMicros(), 1);
+        if (!hasTimedOut && edit.outcome() != Sample.Outcome.REFUSED) {
             aggregate
                     .getLatencies(Latency.LOCK_WAIT)
                     .recordMicros(
@@ -196,6 +201,19 @@ public final class Measurements {
                                     ? Latencies.INFINITE_MICROS
                                     : edit.lockWaitMicros(),
                             1);
+        }
+    }
+
+    private void addPlayerPhase(Sample.PlayerPhase player) {
+        double endSeconds = scenario.phases().get(player.phaseIndex()).getEndSeconds();
+        Aggregate aggregate = Objects.requireNonNull(segmentsByStart.lowerEntry(endSeconds))
+                .getValue()
+                .getAggregate(groups.get(player.groupIndex()));
+        aggregate.onlinePlayerCount += player.finalState() == Sample.LoginState.ONLINE ? 1 : 0;
+        aggregate.unansweredLoginCount += player.finalState() == Sample.LoginState.UNANSWERED ? 1 : 0;
+        if (player.wasOnline() && player.editCount() >= MIN_ACTIVE_PLAYER_EDIT_COUNT) {
+            aggregate.activePlayerCount++;
+            aggregate.starvedPlayerCount += player.goodputCount() == 0 ? 1 : 0;
         }
     }
 

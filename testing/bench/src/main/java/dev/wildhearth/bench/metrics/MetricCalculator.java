@@ -33,7 +33,12 @@ record MetricCalculator(Measurements measurements) {
                             ACK_P99_DRIFT_RATIO,
                             SAVED_EDIT_COUNT,
                             SAVED_EDITS_PER_S -> !sampleClass.action().isEmpty();
-                    case EGRESS_BYTES_PER_PLAYER_S -> sampleClass.action().isEmpty();
+                    case GOODPUT_PER_S, GOODPUT_RATIO ->
+                        !sampleClass.action().isEmpty() && !sampleClass.isMachineStep();
+                    case EGRESS_BYTES_PER_PLAYER_S,
+                            STARVED_PLAYER_FRACTION,
+                            ONLINE_PLAYER_COUNT,
+                            UNANSWERED_LOGIN_COUNT -> sampleClass.action().isEmpty();
                     default -> false;
                 };
         };
@@ -49,7 +54,15 @@ record MetricCalculator(Measurements measurements) {
                                         || statistic.latency() == Metric.Latency.GENERATOR_READ_LAG);
                     case Metric.Scalar scalar ->
                         switch (scalar) {
-                            case FAILED_FRACTION, RULE_REJECTED_FRACTION, ACK_P99_RATIO, ACK_P99_DRIFT_RATIO -> false;
+                            case FAILED_FRACTION,
+                                    RULE_REJECTED_FRACTION,
+                                    ACK_P99_RATIO,
+                                    ACK_P99_DRIFT_RATIO,
+                                    GOODPUT_PER_S,
+                                    GOODPUT_RATIO,
+                                    STARVED_PLAYER_FRACTION,
+                                    ONLINE_PLAYER_COUNT,
+                                    UNANSWERED_LOGIN_COUNT -> false;
                             default -> true;
                         };
                 };
@@ -97,6 +110,18 @@ record MetricCalculator(Measurements measurements) {
             case MEMORY_DRIFT_RATIO -> computeDrift(selection, this::computeMeanMemory);
             case SAVED_EDIT_COUNT -> Optional.of(selection.sumCounts(aggregate -> aggregate.savedCount));
             case SAVED_EDITS_PER_S -> Optional.of(computeSavedRate(selection));
+            case GOODPUT_PER_S -> Optional.of(computeGoodput(selection));
+            case GOODPUT_RATIO -> divide(computeGoodput(selection), computeGoodput(selectReference(limit, selection)));
+            case STARVED_PLAYER_FRACTION ->
+                divide(
+                        selection.sumCounts(aggregate -> aggregate.starvedPlayerCount),
+                        selection.sumCounts(aggregate -> aggregate.activePlayerCount));
+            case ONLINE_PLAYER_COUNT ->
+                sumCountsByPhase(selection, aggregate -> aggregate.onlinePlayerCount)
+                        .min(Double::compare);
+            case UNANSWERED_LOGIN_COUNT ->
+                sumCountsByPhase(selection, aggregate -> aggregate.unansweredLoginCount)
+                        .max(Double::compare);
             case TICKS_PER_S -> servers.computeLowestRate(Role.WORKER, Series.TICKS);
             case DISTINCT_CHUNKS_READ -> Optional.of(countDistinctChunks(selection));
             case OUTSTANDING_LEASES_AT_FAULT ->
@@ -140,6 +165,17 @@ record MetricCalculator(Measurements measurements) {
 
     private static double computeSavedRate(Selection selection) {
         return selection.sumCounts(aggregate -> aggregate.savedCount) / selection.computeDurationSeconds();
+    }
+
+    private static double computeGoodput(Selection selection) {
+        return selection.sumCounts(aggregate -> aggregate.goodputCount) / selection.computeDurationSeconds();
+    }
+
+    /** Returns one sum for each phase whose end is selected. */
+    private static Stream<Double> sumCountsByPhase(Selection selection, ToLongFunction<Aggregate> counter) {
+        return selection.segments().stream()
+                .filter(segment -> segment.endSeconds() >= segment.phase().getEndSeconds())
+                .map(segment -> new Selection(List.of(segment), selection.classFilter()).sumCounts(counter));
     }
 
     private Selection selectReference(Limit limit, Selection selection) {

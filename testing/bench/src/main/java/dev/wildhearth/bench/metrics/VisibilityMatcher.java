@@ -16,12 +16,14 @@ final class VisibilityMatcher {
     private static final long CLOCK_TOLERANCE_MICROS = 2000;
 
     private static final int GROUP_BITS = 16;
+    private static final long NEAR_FLAG = 1 << GROUP_BITS;
+    private static final int TIME_SHIFT = GROUP_BITS + 1;
 
     private record Change(long chunkId, int changeKey) {}
 
     private final Map<Change, NavigableMap<Long, Long>> ackTimesByScheduledTime = new HashMap<>();
 
-    /** Each element holds the time above {@link #GROUP_BITS} bits of group index. */
+    /** Each element holds the time, {@link #NEAR_FLAG} and the group index, from the high bits down. */
     private final Map<Change, LongArrayList> receipts = new HashMap<>();
 
     void addSave(Sample.ChangeSaved save, double clockDriftRatio) {
@@ -33,7 +35,9 @@ final class VisibilityMatcher {
 
     void addReceipt(Sample.ChangeReceived receipt, double clockDriftRatio) {
         receipts.computeIfAbsent(new Change(receipt.chunkId(), receipt.changeKey()), _ -> new LongArrayList(2))
-                .add((correctDrift(receipt.timeMicros(), clockDriftRatio) << GROUP_BITS) | receipt.groupIndex());
+                .add((correctDrift(receipt.timeMicros(), clockDriftRatio) << TIME_SHIFT)
+                        | (receipt.isNear() ? NEAR_FLAG : 0)
+                        | receipt.groupIndex());
     }
 
     /** Times each receipt from the earlier of the acknowledgement and the first receipt by any viewer. */
@@ -43,13 +47,20 @@ final class VisibilityMatcher {
                     ackTimesByScheduledTime.getOrDefault(change, Collections.emptyNavigableMap());
             changeReceipts.sort(null);
             for (long receipt : changeReceipts) {
-                long timeMicros = receipt >> GROUP_BITS;
+                long timeMicros = receipt >> TIME_SHIFT;
                 Long scheduledMicros = evidenceTimes.floorKey(timeMicros + CLOCK_TOLERANCE_MICROS);
                 if (scheduledMicros != null) {
                     long evidenceMicros = evidenceTimes.merge(scheduledMicros, timeMicros, Math::min);
+                    int groupIndex = (int) (receipt & (NEAR_FLAG - 1));
                     consumer.accept(new Sample.Interval(
-                            Metric.Latency.VISIBILITY, evidenceMicros, timeMicros - evidenceMicros, (int)
-                                    (receipt & ((1 << GROUP_BITS) - 1))));
+                            Metric.Latency.VISIBILITY, evidenceMicros, timeMicros - evidenceMicros, groupIndex));
+                    if ((receipt & NEAR_FLAG) != 0) {
+                        consumer.accept(new Sample.Interval(
+                                Metric.Latency.NEAR_VISIBILITY,
+                                evidenceMicros,
+                                timeMicros - evidenceMicros,
+                                groupIndex));
+                    }
                 }
             }
         });

@@ -16,6 +16,7 @@ public final class TextReport {
             "visibility_p99_ms",
             "chunk_load_p99_ms",
             "saved_edits_per_s",
+            "goodput_per_s",
             "failed_fraction",
             "missed_machine_step_count",
             "stale_writes_rejected",

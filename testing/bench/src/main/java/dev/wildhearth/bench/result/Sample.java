@@ -14,7 +14,17 @@ public sealed interface Sample {
         /** A failure with a final reply. */
         EXPIRED,
         /** A failure without a final reply. */
-        TIMED_OUT
+        TIMED_OUT,
+        /** A failure that the SDK reported before the timeout, without sending the edit. */
+        REFUSED
+    }
+
+    enum LoginState {
+        NOT_REQUESTED,
+        ONLINE,
+        /** Offline, with a queue position from the last 10 s. */
+        QUEUED,
+        UNANSWERED
     }
 
     /** An edit, from its scheduled send to its result. */
@@ -27,7 +37,14 @@ public sealed interface Sample {
             Outcome outcome,
             int lockWaitMicros,
             List<Long> chunkIds)
-            implements Sample {}
+            implements Sample {
+        private static final long MAX_GOODPUT_MICROS = 1_000_000;
+
+        /** Returns whether the edit was saved within 1 s of its scheduled time. */
+        public boolean isGoodput() {
+            return outcome == Outcome.SAVED && durationMicros <= MAX_GOODPUT_MICROS;
+        }
+    }
 
     /** A value of a latency metric that belongs to no action. */
     @Tag(2)
@@ -37,9 +54,10 @@ public sealed interface Sample {
     @Tag(3)
     record ChangeSaved(long chunkId, int changeKey, long scheduledMicros, long durationMicros) implements Sample {}
 
-    /** A viewer's receipt of a block change that is sampled for visibility. */
+    /** A viewer's receipt of a block change that is sampled for visibility. {@code isNear}: within two chunks of the viewer's. */
     @Tag(4)
-    record ChangeReceived(long chunkId, int changeKey, long timeMicros, int groupIndex) implements Sample {}
+    record ChangeReceived(long chunkId, int changeKey, long timeMicros, int groupIndex, boolean isNear)
+            implements Sample {}
 
     /** A shard's first receipt of a chunk in a phase. */
     @Tag(5)
@@ -52,6 +70,18 @@ public sealed interface Sample {
     /** The time of a sampled, saved edit or trade offer in each {@link EditStage}. */
     @Tag(7)
     record Trace(long scheduledMicros, int groupIndex, String action, long[] stageMicros) implements Sample {}
+
+    /**
+     * One player in one phase.
+     *
+     * @param editCount the edits that the player scheduled in the phase
+     * @param goodputCount those of them that satisfy {@link Edit#isGoodput}
+     * @param wasOnline whether the player was logged in at any time of the phase
+     */
+    @Tag(8)
+    record PlayerPhase(
+            int phaseIndex, int groupIndex, int editCount, int goodputCount, boolean wasOnline, LoginState finalState)
+            implements Sample {}
 
     /** A sampled, saved edit that waited for no lease. {@code gatewayIndex} counts the cluster file's gateways. */
     @Tag(65)

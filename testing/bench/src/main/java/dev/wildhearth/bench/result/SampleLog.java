@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 public final class SampleLog implements Closeable {
     public static final String FILE_NAME = "samples.zst";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int BATCH_SIZE = 1024;
     private static final int MAX_QUEUED_BATCHES = 4096;
     private static final Codec<Batch> CODEC = Codecs.derive(Batch.class);

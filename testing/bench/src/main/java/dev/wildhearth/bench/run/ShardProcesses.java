@@ -21,8 +21,6 @@ import java.util.stream.IntStream;
 
 /** The {@code bots} processes that a run starts on its own machine. */
 final class ShardProcesses implements AutoCloseable {
-    private static final int BASE_HEAP_MIB = 384;
-    private static final double HEAP_MIB_PER_PLAYER = 0.5;
     private static final int SHARDS_PER_COLLECTOR_THREAD = 6;
     private static final List<String> JVM_OPTIONS = List.of(
             "-XX:+UseTransparentHugePages",
@@ -46,8 +44,7 @@ final class ShardProcesses implements AutoCloseable {
             List<String> shardIndexes = shardsByProcess.get(processIndex).stream()
                     .map(String::valueOf)
                     .toList();
-            int heapMib = BASE_HEAP_MIB
-                    + (int) (HEAP_MIB_PER_PLAYER * scenario.getPlayerCount() * shardIndexes.size() / sharedCount);
+            int heapMib = ShardSizing.computeHeapMib(scenario, (double) shardIndexes.size() / sharedCount);
             List<String> command = JavaCommand.createPrefix(affinity);
             command.addAll(JavaCommand.SHARED_MACHINE_OPTIONS);
             command.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));

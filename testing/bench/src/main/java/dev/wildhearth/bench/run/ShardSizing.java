@@ -24,11 +24,37 @@ final class ShardSizing {
 
     private static final double SIMULTANEOUS_WINDOW_MILLIS = 2;
 
+    private static final int BASE_HEAP_MIB = 384;
+    private static final double HEAP_MIB_PER_PLAYER = 0.5;
+
+    /** Holds the edits of the timeout's 10 s, and the garbage of a collection cycle. */
+    private static final double HEAP_MIB_PER_EDIT_SECOND = 0.04;
+
     private ShardSizing() {}
 
     /** A shard has one event loop, and a quarter of the bots' processors is left for other threads if the load allows. */
     static int chooseShardCount(Scenario scenario, CpuAllocation cpus) {
-        double peakEditsPerSecond = scenario.phases().stream()
+        int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
+                (computePeakEditsPerSecond(scenario) / PREFERRED_EDITS_PER_SHARD_SECOND));
+        int requiredCount = Math.min(
+                Math.ceilDiv(countSimultaneousEdits(scenario), SIMULTANEOUS_EDITS_PER_SHARD),
+                cpus.botCpus().size());
+        return Math.max(
+                computeMinProcessCount(scenario),
+                Math.max(requiredCount, Math.min(preferredCount, cpus.botCpus().size() * 3 / 4)));
+    }
+
+    /** Returns the heap of a process that runs {@code loadFraction} of the scenario's players. */
+    static int computeHeapMib(Scenario scenario, double loadFraction) {
+        return BASE_HEAP_MIB
+                + (int) (loadFraction
+                        * Math.max(
+                                HEAP_MIB_PER_PLAYER * scenario.getPlayerCount(),
+                                HEAP_MIB_PER_EDIT_SECOND * computePeakEditsPerSecond(scenario)));
+    }
+
+    private static double computePeakEditsPerSecond(Scenario scenario) {
+        return scenario.phases().stream()
                 .mapToDouble(phase -> scenario.groups().values().stream()
                         .mapToDouble(group -> group.playerCount()
                                 * group.arrivals().editsPerSecond().getMean()
@@ -36,14 +62,6 @@ final class ShardSizing {
                                 * computeMeanCost(phase.getActions(group)))
                         .sum())
                 .reduce(0, Math::max);
-        int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
-                (peakEditsPerSecond / PREFERRED_EDITS_PER_SHARD_SECOND));
-        int requiredCount = Math.min(
-                Math.ceilDiv(countSimultaneousEdits(scenario), SIMULTANEOUS_EDITS_PER_SHARD),
-                cpus.botCpus().size());
-        return Math.max(
-                computeMinProcessCount(scenario),
-                Math.max(requiredCount, Math.min(preferredCount, cpus.botCpus().size() * 3 / 4)));
     }
 
     /** Returns the mean work that an edit causes the bots, as a number of small edits. */

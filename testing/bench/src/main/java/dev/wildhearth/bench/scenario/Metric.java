@@ -37,7 +37,9 @@ public sealed interface Metric {
         CHUNK_UNAVAILABLE,
         GENERATOR_LAG,
         GENERATOR_READ_LAG,
-        OFFER_ACK
+        OFFER_ACK,
+        NEAR_VISIBILITY,
+        LOGIN_WAIT
     }
 
     enum Statistic {
@@ -76,6 +78,11 @@ public sealed interface Metric {
         MEMORY_DRIFT_RATIO,
         SAVED_EDIT_COUNT,
         SAVED_EDITS_PER_S,
+        GOODPUT_PER_S,
+        GOODPUT_RATIO,
+        STARVED_PLAYER_FRACTION,
+        ONLINE_PLAYER_COUNT,
+        UNANSWERED_LOGIN_COUNT,
         TICKS_PER_S,
         DISTINCT_CHUNKS_READ,
         OUTSTANDING_LEASES_AT_FAULT,

@@ -9,11 +9,9 @@ import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.client.ReceivedFrame;
-import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ServerFrame;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -59,21 +57,6 @@ class BotTransportTest {
             clock.millis++;
             scheduler.runDueTasks();
         }
-    }
-
-    private static final class ManualClock implements Scheduler {
-        long millis;
-
-        @Override
-        public long getMonotonicNanos() {
-            return millis * 1_000_000;
-        }
-
-        @Override
-        public void execute(Runnable task) {}
-
-        @Override
-        public void schedule(Duration delay, Runnable task) {}
     }
 
     private static final class FakeSocket implements Transport, Transport.Connection {

@@ -166,13 +166,70 @@ class ReportTest {
     @Test
     void timesVisibilityFromTheEarliestEvidence() throws IOException {
         samples.add(new Sample.ChangeSaved(2, 7, 11_000_000, 30_000));
-        samples.add(new Sample.ChangeReceived(2, 7, 11_010_000, 0));
-        samples.add(new Sample.ChangeReceived(2, 7, 11_050_000, 1));
+        samples.add(new Sample.ChangeReceived(2, 7, 11_010_000, 0, false));
+        samples.add(new Sample.ChangeReceived(2, 7, 11_050_000, 1, false));
         samples.add(new Sample.ChangeSaved(2, 7, 20_000_000, 5_000));
-        samples.add(new Sample.ChangeReceived(2, 7, 20_007_000, 0));
+        samples.add(new Sample.ChangeReceived(2, 7, 20_007_000, 0, false));
 
         assertThat(computeValue("visibility_max_ms, groups: [first]")).isEqualTo(2);
         assertThat(computeValue("visibility_max_ms, groups: [second]")).isEqualTo(40);
+    }
+
+    @Test
+    void timesNearVisibilityFromTheEarliestReceiptAtAnyDistance() throws IOException {
+        samples.add(new Sample.ChangeSaved(2, 7, 11_000_000, 30_000));
+        samples.add(new Sample.ChangeReceived(2, 7, 11_010_000, 0, false));
+        samples.add(new Sample.ChangeReceived(2, 7, 11_012_000, 1, true));
+        samples.add(new Sample.ChangeReceived(2, 7, 11_050_000, 1, false));
+
+        assertThat(computeValue("near_visibility_max_ms, groups: [second]")).isEqualTo(2);
+        assertThat(computeValue("visibility_max_ms")).isEqualTo(40);
+    }
+
+    @Test
+    void countsGoodputOfPlayerEditsAtTheirScheduledTime() throws IOException {
+        addEdit(9.9, 1000, 0, Outcome.SAVED);
+        addEdit(5, 1, 1, Outcome.SAVED);
+        addEdit(29.9, 1000, 0, Outcome.SAVED);
+        addEdit(15, 1001, 0, Outcome.SAVED);
+        addEdit(15, 1, 0, Outcome.REJECTED);
+        addEdit(15, 1, 1, Outcome.REFUSED);
+        addMachineSteps("worker-0", 18, 40, 0);
+
+        assertThat(computeValue("goodput_per_s")).isEqualTo(1.0 / 20);
+        assertThat(createReport("{metric: goodput_ratio, min: 0.5, per: [group], reference_phase: warmup}")
+                        .limits())
+                .containsExactly(
+                        new LimitResult("goodput_ratio", "group=first", 0.5, 0.5, null, true),
+                        new LimitResult("goodput_ratio", "group=second", 0.0, 0.5, null, false));
+    }
+
+    @Test
+    void countsARefusalAsAFailureWithAFiniteOutcome() throws IOException {
+        addEdit(15, 2, 0, Outcome.REFUSED);
+
+        assertThat(computeValue("failed_fraction")).isEqualTo(1);
+        assertThat(computeValue("ack_max_ms")).isInfinite();
+        assertThat(computeValue("outcome_max_ms")).isEqualTo(2);
+        assertThat(computeValue("lock_wait_max_ms")).isNull();
+    }
+
+    @Test
+    void countsPlayersOfTheWorstPhase() throws IOException {
+        samples.add(new Sample.PlayerPhase(0, 0, 50, 0, true, Sample.LoginState.ONLINE));
+        samples.add(new Sample.PlayerPhase(1, 0, 20, 0, true, Sample.LoginState.ONLINE));
+        samples.add(new Sample.PlayerPhase(1, 0, 19, 0, true, Sample.LoginState.ONLINE));
+        samples.add(new Sample.PlayerPhase(1, 1, 20, 1, true, Sample.LoginState.QUEUED));
+        samples.add(new Sample.PlayerPhase(1, 1, 20, 0, false, Sample.LoginState.UNANSWERED));
+        samples.add(new Sample.PlayerPhase(1, 1, 0, 0, false, Sample.LoginState.NOT_REQUESTED));
+
+        assertThat(computeValue("starved_player_fraction")).isEqualTo(0.5);
+        assertThat(computeValue("online_player_count")).isEqualTo(2);
+        assertThat(computeValue("online_player_count, phases: [warmup, steady]"))
+                .isEqualTo(1);
+        assertThat(computeValue("unanswered_login_count, phases: [warmup]")).isEqualTo(0);
+        assertThat(computeValue("unanswered_login_count, phases: [warmup, steady]"))
+                .isEqualTo(1);
     }
 
     @Test
