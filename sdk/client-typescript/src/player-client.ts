@@ -57,6 +57,7 @@ const FEATURES: Feature[] = [
   Feature.PRECONDITIONS,
   Feature.PREDICTION,
   Feature.EDIT_ORIGINS,
+  Feature.LOGIN_QUEUE,
 ];
 const TICK_MILLIS = 1000;
 const PACING_INTERVAL_MILLIS = 20;
@@ -65,6 +66,11 @@ const MAX_POSE_STATE_BYTES = 32;
 const MAX_SILENT_TICKS = 5;
 /** Replaces `MAX_SILENT_TICKS` from a login's timeout until the next welcome. */
 const MAX_SLOW_LOGIN_TICKS = 10;
+/** Three times the longest interval between a gateway's reports of the queue position. */
+const MAX_SILENT_QUEUE_TICKS = 15;
+/** The waiting players of a failed gateway return in their order, at 500 a second, behind those who resume. */
+const RECONNECT_DELAY_MILLIS_PER_POSITION = 2;
+const MAX_QUEUE_RECONNECT_DELAY_MILLIS = 20_000;
 /** Any limit enables fragments, which keep the fields of a large frame together. */
 const DEFAULT_FRAME_BYTES = 65_535;
 const SLOW_LINK_FRAME_BYTES = 8192;
@@ -80,6 +86,8 @@ export class PlayerClient {
   /** The number of the move to `position`. `predictedView.lastMoveReply` refers to it. */
   moveNumber = 0n;
   state: "connecting" | "connected" | "closed" = "connecting";
+  /** While the login waits in a gateway's queue, its position there, from 1. `onChange` reports each update. */
+  queuePosition?: number;
   closeReason = "";
   /** Set if a gateway has closed the client, as for a kick or ban. */
   closeCause?: Disconnect;
@@ -113,6 +121,8 @@ export class PlayerClient {
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
   private maxSilentTicks = MAX_SILENT_TICKS;
+  /** Set after the loss of a waiting connection, whose gateway keeps its position for a minute. */
+  private keepsGateway = false;
   /** Lowered after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
   private maxFrameBytes = DEFAULT_FRAME_BYTES;
   private connectionCount = 0;
@@ -244,14 +254,17 @@ export class PlayerClient {
     clearTimeout(this.reconnectTimer);
     this.silentTickCount = 0;
     const handler = this.createHandler(token);
-    this.connection = (address && this.options.connectTo?.(address, handler)) || this.gateways.connectToNext(handler);
+    this.connection = this.keepsGateway
+      ? this.gateways.connectToLast(handler)
+      : this.gateways.connectToNext(handler, address);
+    this.keepsGateway = false;
     this.connectionCount++;
   }
 
   private closeConnections(): void {
     this.standby?.cancel();
     this.connection?.close();
-    this.standby = this.connection = undefined;
+    this.standby = this.connection = this.queuePosition = undefined;
     this.cachedView?.endConnection();
   }
 
@@ -288,7 +301,7 @@ export class PlayerClient {
         }
         invokeCallback(this.options.onChange);
       },
-      onClose: () => this.scheduleReconnect(),
+      onClose: () => this.recoverFromLoss(),
     };
   }
 
@@ -331,7 +344,28 @@ export class PlayerClient {
     };
   }
 
+  /** The wait may have outlasted the first hello's token. */
+  private async repeatHello(): Promise<void> {
+    const { connection } = this;
+    this.queuePosition = undefined;
+    this.silentTickCount = 0;
+    const token = await this.options.fetchToken();
+    if (this.connection === connection) this.sendHello(token);
+  }
+
+  private applyLoginFields(frame: ServerFrame): void {
+    const addresses = frame.gatewayAddresses?.addresses ?? frame.welcome?.gatewayAddresses;
+    if (addresses) this.gateways.updateAddresses(addresses, this.connection?.address);
+    // The login's timeout handles a token that does not arrive.
+    if (frame.isReady && this.queuePosition) this.repeatHello().catch(() => undefined);
+    else if (frame.queuePosition && this.state === "connecting") {
+      this.queuePosition = frame.queuePosition;
+      this.silentTickCount = 0;
+    }
+  }
+
   private applyFrame(frame: ServerFrame): void {
+    this.applyLoginFields(frame);
     frame.chunkDeltas.push(...frame.packedChunkDeltas.splice(0).map(decodePackedDelta));
     this.cachedView?.applyFrame(frame);
     if (frame.welcome) this.applyWelcome(frame.welcome);
@@ -402,7 +436,6 @@ export class PlayerClient {
     this.maxSilentTicks = MAX_SILENT_TICKS;
     this.state = "connected";
     this.playerId = welcome.playerId;
-    this.gateways.recordWelcome(welcome.gatewayAddresses, this.connection?.address);
     this.backoffMillis = MIN_BACKOFF_MILLIS;
     this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
     this.gatewayPosition = welcome.position && copyPosition(welcome.position);
@@ -428,22 +461,32 @@ export class PlayerClient {
     }
   }
 
+  private recoverFromLoss(): void {
+    this.keepsGateway ||= this.queuePosition !== undefined;
+    this.scheduleReconnect();
+  }
+
   private scheduleReconnect(minDelayMillis = 0): void {
     if (this.state === "closed") return;
+    const delayMillis =
+      minDelayMillis +
+      Math.min((this.queuePosition ?? 0) * RECONNECT_DELAY_MILLIS_PER_POSITION, MAX_QUEUE_RECONNECT_DELAY_MILLIS) +
+      Math.random() * this.backoffMillis;
     this.closeConnections();
     this.state = "connecting";
     this.nearbyPlayers.clear();
     clearTimeout(this.reconnectTimer);
-    this.reconnectTimer = setTimeout(() => this.startLogin(), minDelayMillis + Math.random() * this.backoffMillis);
+    this.reconnectTimer = setTimeout(() => this.startLogin(), delayMillis);
     this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);
     invokeCallback(this.options.onChange);
   }
 
   private runTick(): void {
-    if (this.connection && ++this.silentTickCount > this.maxSilentTicks) {
+    const maxSilentTicks = this.queuePosition ? MAX_SILENT_QUEUE_TICKS : this.maxSilentTicks;
+    if (this.connection && ++this.silentTickCount > maxSilentTicks) {
       if (this.state === "connecting") this.maxSilentTicks = MAX_SLOW_LOGIN_TICKS;
       this.maxFrameBytes = SLOW_LINK_FRAME_BYTES;
-      this.scheduleReconnect();
+      this.recoverFromLoss();
     }
     if (this.pacer.canPing()) this.sendIfConnected({ ping: true });
     if (this.needsResend) {

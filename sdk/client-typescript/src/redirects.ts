@@ -40,35 +40,60 @@ export class Standby {
   }
 }
 
-/** Alternates between the application's own gateways and those that the latest welcome named. */
+/**
+ * Selects gateways in rounds. Each tries those that a gateway last listed, in a new random order so that clients do not
+ * move together, then one of the application's, and then the one that failed before the round.
+ */
 export class GatewayList {
   private addresses: string[] = [];
+  /** `undefined` stands for one of the application's gateways. */
+  private untriedAddresses: (string | undefined)[] = [];
   private lastAddress?: string;
+  private lastTarget?: (handler: ConnectionHandler) => Connection;
   private attemptIndex = Math.floor(Math.random() * 1000);
-  private failureCount = 0;
 
   constructor(
     private readonly connect: (attemptIndex: number, handler: ConnectionHandler) => Connection,
     private readonly connectTo?: ConnectToAddress,
   ) {}
 
-  /** Puts `currentAddress` last, because the list is used only once that gateway has failed. */
-  recordWelcome(addresses: string[], currentAddress?: string): void {
-    this.addresses = addresses.filter((address) => address !== currentAddress);
+  /** Starts a new round. Empty `addresses` only mean that a gateway reveals none, so the known ones stay. */
+  updateAddresses(addresses: string[], currentAddress?: string): void {
+    if (addresses.length > 0 && this.connectTo) this.addresses = addresses;
     this.lastAddress = currentAddress;
-    this.failureCount = 0;
+    this.untriedAddresses = [];
   }
 
-  /** Each round tries the other learned gateways from a random one, one of the application's, and the last one used. */
-  connectToNext(handler: ConnectionHandler): Connection {
-    const { addresses, lastAddress } = this;
-    const round = [
-      ...addresses.map((_, index) => addresses[(this.attemptIndex + index) % addresses.length]),
-      undefined,
-    ];
-    if (lastAddress) round.push(lastAddress);
-    const address = round[this.failureCount++ % round.length];
-    return this.connectTo && address ? this.connectTo(address, handler) : this.connect(this.attemptIndex++, handler);
+  /** Connects to `address`, or else to the next gateway of the round. */
+  connectToNext(handler: ConnectionHandler, address?: string): Connection {
+    const { connect, connectTo } = this;
+    const target = address ?? this.selectAddress();
+    if (connectTo && target) this.lastTarget = (handler) => connectTo(target, handler);
+    else {
+      const attemptIndex = this.attemptIndex++;
+      this.lastTarget = (handler) => connect(attemptIndex, handler);
+    }
+    return this.lastTarget(handler);
+  }
+
+  connectToLast(handler: ConnectionHandler): Connection {
+    return this.lastTarget?.(handler) ?? this.connectToNext(handler);
+  }
+
+  private selectAddress(): string | undefined {
+    if (this.untriedAddresses.length === 0) {
+      const { addresses, lastAddress } = this;
+      this.untriedAddresses = [
+        ...addresses
+          .filter((address) => address !== lastAddress)
+          .map((address) => ({ address, sortKey: Math.random() }))
+          .sort((first, second) => first.sortKey - second.sortKey)
+          .map(({ address }) => address),
+        undefined,
+        ...addresses.filter((address) => address === lastAddress),
+      ];
+    }
+    return this.untriedAddresses.shift();
   }
 }
 

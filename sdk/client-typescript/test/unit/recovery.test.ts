@@ -77,7 +77,7 @@ test("tries the last gateway again after all others", () => {
     return CONNECTION;
   };
   const gateways = new GatewayList(() => connectTo("a:1"), connectTo);
-  gateways.recordWelcome(["b:2", "c:3"], "b:2");
+  gateways.updateAddresses(["b:2", "c:3"], "b:2");
 
   for (let attempt = 0; attempt < 4; attempt++) gateways.connectToNext(HANDLER);
 

@@ -126,3 +126,58 @@ void test("tries the learned gateways and then its own after a failure", async (
 
   assert.deepEqual([addresses.slice(0, 2).sort(), addresses[2]], [["b:2", "c:3"], "a:1"]);
 });
+
+void test("continues at a gateway that was added after its login", async (context) => {
+  const { acceptConnection } = startClient(context);
+  const first = await acceptConnection();
+  first.receive({ welcome: { ...WELCOME, gatewayAddresses: ["a:1", "b:2"] } });
+
+  first.receive({ gatewayAddresses: { addresses: ["d:4"] }, disconnect: { code: Disconnect_Code.UNAVAILABLE } });
+  context.mock.timers.tick(1000);
+
+  assert.equal((await acceptConnection()).address, "d:4");
+});
+
+void test("keeps the learned gateways if a welcome lists none", async (context) => {
+  const { acceptConnection } = startClient(context);
+  let connection = await acceptConnection();
+  const addresses: string[] = [];
+
+  for (const gatewayAddresses of [["b:2", "c:3"], []]) {
+    connection.receive({ welcome: { ...WELCOME, gatewayAddresses } });
+    connection.handler.onClose();
+    context.mock.timers.tick(1000);
+    connection = await acceptConnection();
+    addresses.push(connection.address);
+  }
+
+  assert.deepEqual(addresses.sort(), ["b:2", "c:3"]);
+});
+
+void test("reports its queue position, outwaits the login timeout, and repeats its hello", async (context) => {
+  const { client, acceptConnection } = startClient(context);
+  const connection = await acceptConnection();
+  for (const queuePosition of [30, 20, 10]) {
+    connection.receive({ queuePosition });
+    for (let second = 0; second < 10; second++) context.mock.timers.tick(1000);
+    assert.deepEqual([client.queuePosition, connection.isClosed], [queuePosition, false]);
+  }
+
+  connection.receive({ isReady: true });
+  await setImmediate();
+  connection.receive({ welcome: WELCOME });
+
+  assert.equal(connection.frames.filter((frame) => frame.hello).length, 2);
+  assert.deepEqual([client.queuePosition, client.state], [undefined, "connected"]);
+});
+
+void test("returns to the gateway of its queue after a lost connection", async (context) => {
+  const { client, acceptConnection } = startClient(context);
+  const connection = await acceptConnection();
+  connection.receive({ queuePosition: 100, gatewayAddresses: { addresses: WELCOME.gatewayAddresses } });
+
+  connection.handler.onClose();
+  context.mock.timers.tick(1000);
+
+  assert.deepEqual([(await acceptConnection()).address, client.queuePosition], ["a:1", undefined]);
+});

@@ -14,6 +14,12 @@ public interface ClientListener {
         return false;
     }
 
+    /**
+     * Reports that the login waits in a gateway's queue, whose first {@code position} is 1, and repeats that at least
+     * every 5 s. Position 0 reports the admission, which {@link #onConnected} follows. A failed attempt ends the wait too.
+     */
+    default void onQueuePosition(int position) {}
+
     /** Reports the login, and each reconnection. */
     default void onConnected(Welcome welcome, int gatewayIndex) {}
 

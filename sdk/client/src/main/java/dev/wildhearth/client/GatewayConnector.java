@@ -19,6 +19,9 @@ final class GatewayConnector {
 
         /** The standby connection has replaced the current one, and can log in. */
         void onRedirected();
+
+        /** See {@link ClientListener#onQueuePosition}. */
+        void onQueuePosition(int position);
     }
 
     /** The longest delay after the loss of a connection that had logged in. */
@@ -27,6 +30,14 @@ final class GatewayConnector {
     private static final int MIN_RECONNECT_DELAY_MILLIS = 100;
     private static final int MAX_RECONNECT_DELAY_MILLIS = 1000;
     private static final int MAX_DELAY_DOUBLINGS = 4;
+
+    /** Three times the longest interval between a gateway's reports of the queue position. */
+    private static final Duration QUEUE_SILENCE_TIMEOUT = Duration.ofSeconds(15);
+
+    /** The waiting players of a failed gateway return in their order, at 500 a second, behind those who resume. */
+    private static final int RECONNECT_DELAY_MILLIS_PER_POSITION = 2;
+
+    private static final int MAX_QUEUE_RECONNECT_DELAY_MILLIS = 20_000;
 
     /** Longest interval without an outgoing frame, so that the gateway can detect a half-open connection. */
     private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
@@ -38,7 +49,9 @@ final class GatewayConnector {
     private final class Attempt implements Transport.ReceivedFrameHandler {
         final int gatewayIndex;
         final Transport.Connection connection;
+        /** When the current step of the login began. */
         long startNanos = scheduler.getMonotonicNanos();
+
         final FragmentAssembler fragments = new FragmentAssembler();
         RequestPacer pacer = new RequestPacer();
         long lastReceiveNanos;
@@ -47,6 +60,9 @@ final class GatewayConnector {
         boolean isPingOutstanding;
         boolean isOpen;
         boolean isLoggedIn;
+
+        /** 0 unless the login waits in the gateway's queue. */
+        int queuePosition;
 
         Attempt(int gatewayIndex) {
             this.gatewayIndex = gatewayIndex;
@@ -57,6 +73,7 @@ final class GatewayConnector {
         public void onOpen() {
             if (attempt == this) {
                 isOpen = true;
+                startNanos = scheduler.getMonotonicNanos();
                 handshakeTimeoutCount = 0;
                 handler.onOpen();
             } else if (standby == this) {
@@ -77,8 +94,13 @@ final class GatewayConnector {
                 onBytesReceived();
                 ReceivedFrame completeFrame = fragments.addFrame(frame);
                 if (completeFrame != null) {
-                    updateState(completeFrame.getOtherFields());
-                    handler.onFrameReceived(completeFrame);
+                    ServerFrame fields = completeFrame.getOtherFields();
+                    updateState(fields);
+                    if (isLoggedIn || fields.hasDisconnect()) {
+                        handler.onFrameReceived(completeFrame);
+                    } else {
+                        handleQueueFrame(fields);
+                    }
                 }
             } else if (standby == this) {
                 handleStandbyFrame(this, frame.getOtherFields());
@@ -87,12 +109,14 @@ final class GatewayConnector {
 
         private void updateState(ServerFrame frame) {
             isLoggedIn |= frame.hasWelcome();
-            hasLoginTimedOut &= !frame.hasWelcome();
             if (frame.getWelcome().hasRequestLimit()) {
                 pacer = new RequestPacer(frame.getWelcome().getRequestLimit());
             }
             if (frame.hasWelcome()) {
-                gateways.replaceLearnedAddresses(frame.getWelcome().getGatewayAddressesList());
+                gateways.updateAddresses(frame.getWelcome().getGatewayAddressesList());
+            }
+            if (frame.hasGatewayAddresses()) {
+                gateways.updateAddresses(frame.getGatewayAddresses().getAddressesList());
             }
             if (!frame.getRedirectAddress().isEmpty() && isLoggedIn && standby == null) {
                 gateways.findIndex(frame.getRedirectAddress()).ifPresent(index -> standby = new Attempt(index));
@@ -102,10 +126,23 @@ final class GatewayConnector {
             }
         }
 
+        private void handleQueueFrame(ServerFrame frame) {
+            if (frame.getIsReady() ? queuePosition == 0 : frame.getQueuePosition() <= 0) {
+                return;
+            }
+            queuePosition = frame.getIsReady() ? 0 : frame.getQueuePosition();
+            startNanos = scheduler.getMonotonicNanos();
+            handler.onQueuePosition(queuePosition);
+            // The listener may have closed the client.
+            if (queuePosition == 0 && attempt == this) {
+                handler.onOpen();
+            }
+        }
+
         @Override
         public void onClose(String reason) {
             if (attempt == this) {
-                reconnect(reason);
+                recoverFromLoss(reason);
             } else if (standby == this) {
                 closeStandby();
             }
@@ -128,9 +165,6 @@ final class GatewayConnector {
 
     /** The attempts that timed out in their handshake since the last one that completed it. */
     private int handshakeTimeoutCount;
-
-    /** Whether an attempt has timed out since the last login. */
-    private boolean hasLoginTimedOut;
 
     GatewayConnector(
             Scheduler scheduler,
@@ -228,12 +262,14 @@ final class GatewayConnector {
             closeStandby();
         }
         if (!attempt.isLoggedIn) {
-            // An overloaded cluster would otherwise spend its time on logins that are all abandoned before their end.
-            Duration timeout = settings.loginTimeout().multipliedBy(hasLoginTimedOut && attempt.isOpen ? 2 : 1);
-            if (nowNanos - attempt.startNanos >= timeout.toNanos()) {
-                hasLoginTimedOut = true;
+            long elapsedNanos = nowNanos - attempt.startNanos;
+            if (attempt.queuePosition > 0) {
+                if (elapsedNanos >= QUEUE_SILENCE_TIMEOUT.toNanos()) {
+                    recoverFromLoss("no queue position received: timeout=" + QUEUE_SILENCE_TIMEOUT);
+                }
+            } else if (elapsedNanos >= settings.loginTimeout().toNanos()) {
                 handshakeTimeoutCount += attempt.isOpen ? 0 : 1;
-                reconnect("no Welcome received: loginTimeout=" + timeout);
+                reconnect("no Welcome received: loginTimeout=" + settings.loginTimeout());
             }
         } else if (attempt.isPingOutstanding) {
             // A keepalive can be sent just after a frame has arrived, so its timeout alone proves no silence.
@@ -261,30 +297,37 @@ final class GatewayConnector {
 
     /** Like {@link #reconnect}, with {@code minDelayMillis} added to the delay. */
     void reconnectAfter(String reason, int minDelayMillis) {
-        int doublingCount = Math.clamp(handshakeTimeoutCount - 1L, 0, MAX_DELAY_DOUBLINGS);
-        int jitterMillis = isLoggedIn()
-                ? random.nextInt(MAX_FIRST_RECONNECT_DELAY_MILLIS)
-                : random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount);
-        replaceAttempt(reason, minDelayMillis + jitterMillis);
+        replaceAttempt(reason, minDelayMillis + drawJitterMillis(), false);
     }
 
     void reconnectWithoutJitter(String reason) {
-        replaceAttempt(reason, MIN_RECONNECT_DELAY_MILLIS);
+        replaceAttempt(reason, MIN_RECONNECT_DELAY_MILLIS, false);
     }
 
-    /**
-     * Ends the current attempt. The players of a failed gateway move to random others, which spreads their load; failed
-     * attempts then proceed in order, which reaches every gateway.
-     */
-    private void replaceAttempt(String reason, int delayMillis) {
+    /** A waiting client returns to its gateway, which keeps its position for a minute. */
+    private void recoverFromLoss(String reason) {
+        replaceAttempt(reason, drawJitterMillis(), attempt != null && attempt.queuePosition > 0);
+    }
+
+    private int drawJitterMillis() {
+        int doublingCount = Math.clamp(handshakeTimeoutCount - 1L, 0, MAX_DELAY_DOUBLINGS);
+        return isLoggedIn()
+                ? random.nextInt(MAX_FIRST_RECONNECT_DELAY_MILLIS)
+                : random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount);
+    }
+
+    private void replaceAttempt(String reason, int delayMillis, boolean keepsGateway) {
         if (attempt == null) {
             return;
         }
-        int nextIndex = attempt.isLoggedIn ? gateways.selectOther(gatewayIndex) : gateways.selectNext(gatewayIndex);
+        long queueDelayMillis = Math.min(
+                (long) attempt.queuePosition * RECONNECT_DELAY_MILLIS_PER_POSITION, MAX_QUEUE_RECONNECT_DELAY_MILLIS);
         closeAttempt();
         handler.onClose(reason);
-        gatewayIndex = nextIndex;
-        scheduler.schedule(Duration.ofMillis(delayMillis), this::connect);
+        if (!keepsGateway) {
+            gatewayIndex = gateways.selectNext(gatewayIndex);
+        }
+        scheduler.schedule(Duration.ofMillis(delayMillis + queueDelayMillis), this::connect);
     }
 
     /** Ends the current attempt. The next one starts with {@link #connect}. */

@@ -1,31 +1,38 @@
 package dev.wildhearth.client;
 
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The gateways that a client tries: those that it was given, and those that the latest welcome named. */
+/**
+ * The gateways that a client tries: those that a gateway last listed, and those that the client was given. Attempts
+ * proceed in rounds, each in a new random order, so that clients reach every gateway without moving together.
+ */
 final class GatewayList {
     private final Transport transport;
     private final RandomGenerator random;
-    /** In ascending order. */
-    private int[] gatewayIndexes;
+    private final ArrayDeque<Integer> untriedIndexes = new ArrayDeque<>(0);
+    private List<Integer> listedIndexes = List.of();
 
     GatewayList(Transport transport, RandomGenerator random) {
         this.transport = transport;
         this.random = random;
-        gatewayIndexes = IntStream.range(0, transport.getGatewayCount()).toArray();
     }
 
-    void replaceLearnedAddresses(List<String> addresses) {
-        gatewayIndexes = IntStream.concat(
-                        IntStream.range(0, transport.getGatewayCount()),
-                        addresses.stream().flatMapToInt(address -> findIndex(address).stream()))
-                .sorted()
-                .distinct()
-                .toArray();
+    /** Starts a new round. Empty {@code addresses} only mean that a gateway reveals none, so the known ones stay. */
+    void updateAddresses(List<String> addresses) {
+        untriedIndexes.clear();
+        if (!addresses.isEmpty()) {
+            listedIndexes = addresses.stream()
+                    .flatMapToInt(address -> findIndex(address).stream())
+                    .distinct()
+                    .boxed()
+                    .toList();
+        }
     }
 
     /** Returns an empty string if the transport follows no redirects. */
@@ -43,18 +50,25 @@ final class GatewayList {
                 .orElse(OptionalInt.empty());
     }
 
-    /** Returns the gateway after {@code gatewayIndex} in rotation. */
-    int selectNext(int gatewayIndex) {
-        return selectAfter(gatewayIndex, 1);
+    /** Returns the gateway to try after {@code failedIndex}, which comes last in a round that starts now. */
+    int selectNext(int failedIndex) {
+        if (untriedIndexes.isEmpty()) {
+            addShuffled(listedIndexes);
+            // A given gateway that is not listed may have been removed, and an attempt there can cost a whole timeout.
+            addShuffled(IntStream.range(0, transport.getGatewayCount())
+                    .boxed()
+                    .filter(index -> !listedIndexes.contains(index))
+                    .toList());
+            if (untriedIndexes.remove(failedIndex)) {
+                untriedIndexes.addLast(failedIndex);
+            }
+        }
+        return untriedIndexes.removeFirst();
     }
 
-    /** Returns a random gateway, which is not {@code gatewayIndex} if there is another. */
-    int selectOther(int gatewayIndex) {
-        return selectAfter(gatewayIndex, gatewayIndexes.length > 1 ? random.nextInt(1, gatewayIndexes.length) : 1);
-    }
-
-    private int selectAfter(int gatewayIndex, int offset) {
-        int position = Arrays.binarySearch(gatewayIndexes, gatewayIndex);
-        return gatewayIndexes[((position >= 0 ? position : -position - 2) + offset) % gatewayIndexes.length];
+    private void addShuffled(List<Integer> indexes) {
+        var shuffledIndexes = new ArrayList<>(indexes);
+        Collections.shuffle(shuffledIndexes, random);
+        untriedIndexes.addAll(shuffledIndexes);
     }
 }

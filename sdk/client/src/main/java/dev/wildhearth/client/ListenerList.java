@@ -20,6 +20,11 @@ record ListenerList(List<ClientListener> listeners, Scheduler scheduler) impleme
     }
 
     @Override
+    public void onQueuePosition(int position) {
+        notifyListeners(listener -> listener.onQueuePosition(position));
+    }
+
+    @Override
     public void onConnected(Welcome welcome, int gatewayIndex) {
         notifyListeners(listener -> listener.onConnected(welcome, gatewayIndex));
     }

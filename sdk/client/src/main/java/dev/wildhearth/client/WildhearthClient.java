@@ -359,6 +359,11 @@ public final class WildhearthClient {
             onOpen();
         }
 
+        @Override
+        public void onQueuePosition(int position) {
+            listener.onQueuePosition(position);
+        }
+
         private Hello.Builder createHello(String token, PlayerPath.@Nullable Waypoint position) {
             Hello.Builder hello = resumeState.createHello();
             if (position != null) {

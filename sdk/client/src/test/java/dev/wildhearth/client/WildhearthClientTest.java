@@ -194,16 +194,16 @@ class WildhearthClientTest {
     }
 
     @Test
-    void doublesLoginTimeoutOfOpenConnectionAfterTimeout() {
+    void timesLoginFromEndOfHandshake() {
         connection.handler.onClose("reset");
-        network.waitForConnection().handler.onOpen();
-        network.waitForConnection().handler.onOpen();
-        long startNanos = network.getMonotonicNanos();
+        FakeNetwork.FakeConnection slowConnection = network.waitForConnection();
+        network.advanceTime(Duration.ofSeconds(4));
+        slowConnection.handler.onOpen();
 
-        network.waitForConnection();
-
-        assertThat(Duration.ofNanos(network.getMonotonicNanos() - startNanos))
-                .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(12));
+        network.advanceTime(SETTINGS.loginTimeout().minusMillis(300));
+        assertThat(slowConnection.isClosed).isFalse();
+        network.advanceTime(Duration.ofMillis(600));
+        assertThat(slowConnection.isClosed).isTrue();
     }
 
     @Test

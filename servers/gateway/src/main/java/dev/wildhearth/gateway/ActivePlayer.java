@@ -79,11 +79,6 @@ final class ActivePlayer implements DeferredFrames.Handler {
                         .setViewRadiusChunks(radius)
                         .addAllFeatures(sender.getFeatures())
                         .setMaxOutstandingEdits(EditWindow.SIZE));
-        if (services.directory().isRedirectable(hello)) {
-            firstFrame
-                    .getWelcomeBuilder()
-                    .addAllGatewayAddresses(services.directory().listAddresses());
-        }
         if (sender.getFeatures().contains(Feature.CHUNK_CACHE)) {
             firstFrame.getWelcomeBuilder().setWorldId(ViewCursor.encodeWorldId(services.world()));
         }

@@ -88,9 +88,10 @@ public final class Gateway implements Server {
                 new GatewayMetrics(context.metrics()));
         storeIsolation = new StoreIsolationDetector(
                 loop, services.router(), services.views()::computeReachability, this::releasePlayers);
-        loop.scheduleRepeating(
-                PlayerSession.CHECK_PERIOD,
-                () -> Batches.scanItems(loop, sessions, PlayerSession::checkTimeouts, () -> {}));
+        loop.scheduleRepeating(PlayerSession.CHECK_PERIOD, () -> {
+            directory.refreshAddresses();
+            Batches.scanItems(loop, sessions, PlayerSession::checkTimeouts, () -> {});
+        });
         loop.scheduleRepeating(REPORT_PERIOD, () -> {
             if (getState() == State.SERVING) {
                 Congestion congestion = settings.shedLoad() ? flushDelay.getCongestion() : Congestion.NONE;
@@ -141,6 +142,7 @@ public final class Gateway implements Server {
     public void stop(Runnable onStopped) {
         isStopping = true;
         stopCallbacks.add(onStopped);
+        services.directory().refreshAddresses();
         long batchSize = Math.ceilDiv(sessions.size(), MAX_DRAIN_DURATION.dividedBy(DRAIN_INTERVAL));
         Batches.scheduleBatches(
                 services.loop(),

@@ -34,6 +34,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     private final PlayerConnection connection;
     private final Consumer<PlayerSession> onFinished;
     private final FrameSender sender;
+    private final AddressAnnouncer announcer;
     private final RequestQueue requests;
 
     /** The frames between the first one and the completion of the login. They are parsed after it. */
@@ -60,6 +61,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         this.connection = connection;
         this.onFinished = onFinished;
         sender = new FrameSender(services, connection);
+        announcer = new AddressAnnouncer(services.directory(), sender);
         requests = services.router().createQueue();
     }
 
@@ -122,6 +124,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
 
     void disconnect(Disconnect message) {
         if (!isClosed) {
+            announcer.sendIfChanged();
             sender.sendDisconnect(message);
             connection.close();
             onClose();
@@ -147,6 +150,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         }
         if (player != null && !isClosed) {
             checkActivity(player);
+            announcer.sendIfChanged();
             requireNonNull(tokenRenewal).checkRevocation();
             tokenRenewal.checkExpiration();
         }
@@ -206,6 +210,8 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             return;
         }
         authenticationRequest = null;
+        sender.applyHello(authentication.firstFrame().frame().getHello());
+        announcer.applyHello(authentication.firstFrame().frame().getHello());
         var attempt = new LoginAttempt(services, authentication, requests, this::activatePlayer, this::disconnect);
         try {
             if (authentication.firstFrame().frame().getHello().getIsStandby()) {
@@ -240,8 +246,8 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     }
 
     private void activatePlayer(LoginAttempt.Result result) {
-        sender.applyHello(result.hello());
         var activePlayer = new ActivePlayer(services, result, requests, sender, this::disconnect);
+        announcer.addToWelcome();
         requireNonNull(login).setTeleportListener(activePlayer::applyTeleport);
         player = activePlayer;
         tokenRenewal = new TokenRenewal(services, requireNonNull(login).getIdentity(), sender, this::disconnect);

@@ -62,7 +62,7 @@ public final class SimulatedTopology implements Topology {
 
     @Override
     public Optional<String> findPlayerAddress(NodeId gateway) {
-        return Optional.of(gateway.toString());
+        return Optional.of(gateway).filter(zonesByNode::containsKey).map(NodeId::toString);
     }
 
     @Override

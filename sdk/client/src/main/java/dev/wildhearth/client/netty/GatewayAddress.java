@@ -5,10 +5,10 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's host and port. A host name is resolved for each connection, outside the event loops. Thread-safe. */
@@ -21,8 +21,8 @@ final class GatewayAddress {
     private final InetSocketAddress configuredAddress;
     private final NameService nameService;
 
-    /** Selects one of several addresses, so that connections move on from one that fails. */
-    private final AtomicInteger failureCount = new AtomicInteger();
+    /** Connections avoid these, until all addresses of the name have failed. */
+    private final Set<InetAddress> failedAddresses = ConcurrentHashMap.newKeySet();
 
     /** Used while the name cannot be resolved. */
     private volatile @Nullable InetAddress lastAddress;
@@ -63,19 +63,21 @@ final class GatewayAddress {
 
     /** Records that a connection to {@code address} did not open. */
     void recordFailure(InetSocketAddress address) {
-        if (address.getAddress().equals(lastAddress)) {
-            failureCount.incrementAndGet();
-        }
+        failedAddresses.add(address.getAddress());
     }
 
     private InetAddress lookUpName() {
         try {
-            InetAddress[] addresses = nameService.resolveName(getHost());
-            // The JDK lists the preferred family first. The other one may have no route.
-            List<InetAddress> candidates = Arrays.stream(addresses)
-                    .filter(address -> address.getClass() == addresses[0].getClass())
-                    .toList();
-            InetAddress address = candidates.get(Math.floorMod(failureCount.get(), candidates.size()));
+            // The JDK lists the preferred family first.
+            List<InetAddress> addresses = List.of(nameService.resolveName(getHost()));
+            failedAddresses.retainAll(addresses);
+            if (failedAddresses.containsAll(addresses)) {
+                failedAddresses.clear();
+            }
+            InetAddress address = addresses.stream()
+                    .filter(candidate -> !failedAddresses.contains(candidate))
+                    .findFirst()
+                    .orElse(addresses.getFirst());
             lastAddress = address;
             return address;
         } catch (UnknownHostException e) {

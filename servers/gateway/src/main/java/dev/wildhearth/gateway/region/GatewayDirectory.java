@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.region;
 
+import dev.wildhearth.protocol.GatewayAddresses;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -15,10 +16,15 @@ public final class GatewayDirectory {
 
     private final NodeContext context;
     private final RedirectMode mode;
+    private GatewayAddresses addresses = GatewayAddresses.getDefaultInstance();
+
+    /** Normalized. It outlasts this gateway's removal from the cluster file, when its clients most need the others. */
+    private String ownAddress = "";
 
     public GatewayDirectory(NodeContext context, RedirectMode mode) {
         this.context = context;
         this.mode = mode;
+        refreshAddresses();
     }
 
     /** Returns whether the client of {@code hello} follows redirects and may learn the addresses. */
@@ -26,19 +32,29 @@ public final class GatewayDirectory {
         String address = hello.getGatewayAddress();
         return !address.isEmpty()
                 && switch (mode) {
-                    case DIRECT ->
-                        findAddress(context.nodeId())
-                                .map(GatewayDirectory::normalize)
-                                .equals(Optional.of(normalize(address)));
+                    case DIRECT -> normalize(address).equals(ownAddress);
                     case ALL -> true;
                     case NONE -> false;
                 };
     }
 
-    public List<String> listAddresses() {
-        return context.topology().getNodes(Role.GATEWAY).stream()
+    /** Returns the same instance until the addresses change. */
+    public GatewayAddresses getAddresses() {
+        return addresses;
+    }
+
+    /** Adopts the gateways of the current cluster file. */
+    public void refreshAddresses() {
+        ownAddress =
+                findAddress(context.nodeId()).map(GatewayDirectory::normalize).orElse(ownAddress);
+        List<String> currentAddresses = context.topology().getNodes(Role.GATEWAY).stream()
                 .flatMap(gateway -> findAddress(gateway).stream())
                 .toList();
+        if (!currentAddresses.equals(addresses.getAddressesList())) {
+            addresses = GatewayAddresses.newBuilder()
+                    .addAllAddresses(currentAddresses)
+                    .build();
+        }
     }
 
     Optional<String> findAddress(NodeId gateway) {

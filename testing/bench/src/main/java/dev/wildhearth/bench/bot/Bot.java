@@ -195,6 +195,7 @@ final class Bot implements ClientListener {
     }
 
     /** Position 0 is the admission. */
+    @Override
     public void onQueuePosition(int position) {
         phases.handleQueuePosition();
         if (position == 0) {
