@@ -9,6 +9,9 @@
   </parent>
   <artifactId>wildhearth-simulator</artifactId>
   <description>Seeded fault simulation of a whole cluster</description>
+  <properties>
+    <forkCount>0.25C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.wildhearth</groupId>

@@ -95,10 +95,24 @@
         </configuration>
         <executions>
           <execution>
+            <!-- These go first, so that none of them ends the run alone. -->
+            <id>long-running</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <groups>long-running</groups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>other</id>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <excludedGroups>long-running</excludedGroups>
+            </configuration>
           </execution>
         </executions>
       </plugin>

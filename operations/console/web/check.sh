@@ -12,7 +12,8 @@ npm run --silent lint
 npm run --silent test
 
 source operations/distribution/bin/find-java.sh
-mvn --batch-mode --quiet -Plint test --projects testing/simulator --also-make -DforkCount=1 \
+# `./wildhearth test` sets MAVEN_PROFILE, because its other stages use the compiled classes meanwhile.
+mvn --batch-mode --quiet ${MAVEN_PROFILE:+"-P$MAVEN_PROFILE"} test --projects testing/simulator --also-make -DforkCount=1 \
   -Dtest='PositionPropertyTest#*TypeScriptSdk' -Dpositions.typescript=true -Dpositions.seedCount=3
 
 CHROMIUM=${CHROMIUM:-$(command -v chromium || command -v chromium-browser || command -v google-chrome || true)}

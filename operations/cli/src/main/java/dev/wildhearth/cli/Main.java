@@ -90,7 +90,7 @@ public final class Main {
         commandLine
                 .getCommandSpec()
                 .usageMessage()
-                .footer("In a source checkout, `test` runs all checks and `package --output DIR` builds the archive.");
+                .footer("In a source checkout, `test` runs all checks and `package --output DIR` builds the archives.");
         return commandLine;
     }
 

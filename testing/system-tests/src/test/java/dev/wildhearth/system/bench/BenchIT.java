@@ -24,10 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands on real processes. No assertion depends on speed, so none uses the exit code of {@code bench}. */
+@Tag("long-running")
 class BenchIT {
     private static final Path SMOKE_SCENARIO = Path.of("../../scenarios", "smoke.yaml");
 

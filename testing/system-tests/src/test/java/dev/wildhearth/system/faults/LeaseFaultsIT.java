@@ -15,9 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long-running")
 class LeaseFaultsIT {
     private static final int TIMER_COUNT = 2000;
 

@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes a cluster with the commands while bots play, and checks the whole history. */
+@Tag("long-running")
 class OnlineChangesIT {
     private static final Duration REPLICATION_TIMEOUT = Duration.ofMinutes(5);
 

@@ -31,9 +31,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long-running")
 class DeploymentFaultsIT {
     private static final NodeId WORKER_ID = NodeId.parse("worker-0");
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);

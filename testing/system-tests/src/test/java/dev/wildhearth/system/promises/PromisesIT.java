@@ -25,10 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the guarantees from the clients' side, under every {@link FaultType} in the order of {@code promises.seed}. */
+@Tag("long-running")
 class PromisesIT {
     private static final long SEED = Long.getLong("promises.seed", 1);
     private static final String LAYOUT_OPTIONS = "--workers 3 --gateways 2 --set jvm.memory_limit_bytes=8000MiB"
