@@ -24,7 +24,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Measures Wildhearth and its peers; see docs/compare.md. */
+/** Measures Wildhearth and its peers; see docs/other-systems.md. */
 @Command(
         name = "compare",
         description = "Runs Wildhearth, PostgreSQL, ZooKeeper and etcd side by side, and checks their answers.")

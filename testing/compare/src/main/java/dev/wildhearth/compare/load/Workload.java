@@ -3,7 +3,7 @@ package dev.wildhearth.compare.load;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** What the systems are asked to do; see docs/compare.md. */
+/** What the systems are asked to do; see docs/other-systems.md. */
 public enum Workload {
     TOWN(30),
     SPREAD(200_000),
