@@ -21,11 +21,26 @@ not part of the recovery state, because that must fit one page of a store's witn
 
 **Cost of that.** Version 4 of the log's snapshot, with one position per partition and accepted rollback, and a new version of the feed protocol. Earlier snapshots still open.
 
-**Still open.** The model-run tester `y2` put the same old log directories back twice, and accepted both rollbacks, before the disk returned.
+**Second rollback.** The model-run tester `y2` put the same old log directories back twice, and accepted both rollbacks, before the disk returned.
 `RollbackTable` is only in the log's state, so the second rollback lost the first's entry. Only the first fix then applies, for 192 changes of the log's leader.
 The store discarded no copy, and status said `fully replicated`. No answer was wrong, but reads failed while another store was down, and `world compare` later
-outvoted 22 copies. With one rollback, the store discarded 23 copies. No fix was attempted: the stores would have to keep the table too.
-The runbook advises `world compare`, and `RollbackStoresTest.replacesReturningCopyAfterSecondRollback` is an expected failure.
+outvoted 22 copies. With one rollback, the store discarded 23 copies.
+With two such stores it was worse than reported: in the simulator they outvoted the third, and a player saw the discarded edit.
+
+**Third fix.** Every rollback skips 2^32 positions. If a copy is over 2^31 positions behind the continuation of the first recorded rollback after it, an
+unrecorded rollback lies between them, and the feed says so. The store gives the copy the branch position -1. The rule for copies from before an operator's choice then applies:
+the copy is not served, has no vote, and is kept if it equals a current copy. It is no source of a replay either, nor is any copy whose position the log has not checked yet.
+
+| Option | Why not |
+|---|---|
+| Stores keep the table | It does not fit the witness file's page |
+| Distrust a position whose incarnation is lost, unless a table entry ends where that range ends | Needs a further rule after 192 leader changes. By reading, it also misses two ranges that have merged because one partition's best copy was still in the first |
+| Mark the copy as damaged | Two correct copies that lag would need an operator |
+| Mark it as migrated | Two such copies would have two votes, and one with more edits stops the partition as forked |
+| Compare every lagging copy after any rollback | Delays the ordinary recovery by a full read |
+
+`replacesReturningCopyAfterSecondRollback` and `replacesTwoReturningCopiesAfterSecondRollback`, with 0 and 193 leader changes, failed without it.
+`servesCorrectCopiesThatReturnAfterSecondRollback` requires that correct copies are kept.
 
 **Tests.** `RollbackStoresTest.replacesReturningCopyOfLostHistory` failed without the first fix, and `replacesReturningCopyWhoseEditThePeersHadNotFlushed`
 without the second. `LogStateMachineTest.snapshotKeepsDiscardedPositionsOfEachPartition`. On real processes, the returning store of `x4`'s case discarded 23 of 32

@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param flushInterval time between two flushes of a partition
  * @param compactionBlockCount number of changed blocks at which a chunk's terrain is rewritten
  * @param auditBytes uncompressed size of the audit trail, above which its oldest records are deleted
- * @param auditRetention age at which audit records are deleted
+ * @param auditRetention age at which audit records are deleted, in running time of the store
  * @param copyBytesPerSecond limit on the rate of copying from peers, which otherwise adapts to the load
  * @param threadCount threads that generate terrain or replay audit trails
  */

@@ -124,7 +124,12 @@ class AdminTest {
                 .hasSizeBetween(16, 32)
                 .isEqualTo(
                         LongStream.rangeClosed(trimmedPosition + 1, 100).boxed().toList());
-        store.node.getClock().stepWallClock(Duration.ofHours(2));
+        // Two hours of monotonic time pass during the pause.
+        store.node.pause();
+        store.node.getClock().setRate(2 * 3600);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        store.node.getClock().setRate(1);
+        store.node.resume();
         cluster.simulation.runFor(Duration.ofSeconds(2));
         assertThat(cluster.readAuditPositions(store, AuditQuery.ofPositions(0, cluster.log.appendMarker())))
                 .isEmpty();

@@ -80,7 +80,8 @@ final class FeedSubscriber {
 
     void sendHeartbeatIfIdle() {
         if (!confirmWitness()) {
-            connection.send(createMessage(0, List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty()));
+            connection.send(createMessage(
+                    0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty()));
         } else if (!hasSentSinceHeartbeat) {
             sendMessage();
         }
@@ -100,6 +101,7 @@ final class FeedSubscriber {
             List<Integer> laggingPartitions,
             List<Integer> truncatedPartitions,
             List<Integer> discardedPartitions,
+            List<Integer> unconfirmedPartitions,
             List<PartitionHistory.Entry> historyEntries,
             Optional<RecoveryState> recoveryState) {
         long position = partitions.getPosition();
@@ -111,6 +113,7 @@ final class FeedSubscriber {
                 laggingPartitions,
                 truncatedPartitions,
                 discardedPartitions,
+                unconfirmedPartitions,
                 historyEntries,
                 recoveryState);
     }
@@ -129,6 +132,7 @@ final class FeedSubscriber {
     private void sendMessage() {
         List<Integer> truncatedPartitions = new ArrayList<>();
         List<Integer> discardedPartitions = new ArrayList<>();
+        List<Integer> unconfirmedPartitions = new ArrayList<>();
         Deque<Subscription> lagging = new ArrayDeque<>();
         boolean wasCaughtUp = !isLagging && sentFollowCount == followCount;
         for (IntIterator iterator = subscriptions.keySet().iterator(); iterator.hasNext(); ) {
@@ -138,8 +142,11 @@ final class FeedSubscriber {
             }
             Subscription subscription = subscriptions.get(partition);
             RecordPages records = getRecords(subscription);
-            if (state.getRollbacks()
-                    .isDiscardedPosition(partition, subscription.cursor().getPosition())) {
+            long copyPosition = subscription.cursor().getPosition();
+            if (state.getRollbacks().isUnconfirmedPosition(partition, copyPosition)) {
+                unconfirmedPartitions.add(partition);
+            }
+            if (state.getRollbacks().isDiscardedPosition(partition, copyPosition)) {
                 discardedPartitions.add(partition);
             } else if (records.isTruncatedAfter(subscription.cursor())) {
                 truncatedPartitions.add(subscription.partition());
@@ -168,6 +175,7 @@ final class FeedSubscriber {
                 laggingPartitions,
                 truncatedPartitions,
                 discardedPartitions,
+                unconfirmedPartitions,
                 historyEntries,
                 takeChangedRecoveryState()));
     }

@@ -592,7 +592,7 @@ class LogRollbackTest {
         node.getMachine().getDisk().restoreImage(image);
     }
 
-    private static long appendMarker(TestCluster cluster, LogAdminClient log) {
+    static long appendMarker(TestCluster cluster, LogAdminClient log) {
         List<Long> positions = new ArrayList<>();
         log.appendMarker(positions::add);
         cluster.waitUntil(() -> !positions.isEmpty());

@@ -3,6 +3,7 @@ package dev.wildhearth.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.cluster.log.RecoveryState;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -11,7 +12,6 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stores' part in an accepted rollback of the commit log. */
 class RollbackStoresTest {
@@ -37,9 +38,91 @@ class RollbackStoresTest {
 
     /** The second rollback loses the log's record of the first. */
     @Test
-    @KnownBug(id = "store-24", failure = "damaged copies of the returning store")
     void replacesReturningCopyAfterSecondRollback() throws IOException {
         assertReturningCopyIsReplaced(true, 2);
+    }
+
+    @Test
+    void servesCorrectCopiesThatReturnAfterSecondRollback() throws IOException {
+        try (var cluster = new TestCluster()) {
+            var history = new TwoRollbacks(cluster, 0);
+
+            history.restoreStores(history.correctDisks);
+
+            assertThat(cluster.servers.sumMetric("store_damaged_copies_total")).isZero();
+            history.assertChestHasNoDiscardedEdit();
+        }
+    }
+
+    /** The two copies agree, and must not outvote the third. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, RecoveryState.MAX_INCARNATION_COUNT + 1})
+    void replacesTwoReturningCopiesAfterSecondRollback(int leaderChangeCount) throws IOException {
+        try (var cluster = new TestCluster()) {
+            var history = new TwoRollbacks(cluster, leaderChangeCount);
+
+            history.restoreStores(history.discardedDisks);
+
+            history.assertChestHasNoDiscardedEdit();
+            assertThat(cluster.servers.sumMetric("store_damaged_copies_total")).isPositive();
+        }
+    }
+
+    /** The first rollback discards an edit of {@link #CHEST}, and the second loses the log's record of the first. */
+    private static final class TwoRollbacks {
+        final DiskDamage correctDisks;
+        final DiskDamage discardedDisks;
+        private final TestCluster cluster;
+        private final List<ClusterNode> stores;
+
+        TwoRollbacks(TestCluster cluster, int leaderChangeCount) throws IOException {
+            this.cluster = cluster;
+            stores = cluster
+                    .listInitialStores(TestCluster.toBlockPosition(CHEST).getChunkId())
+                    .stream()
+                    .map(cluster.servers::getNode)
+                    .toList();
+            PlayerClient player = cluster.logIn(1);
+            cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
+            cluster.saveEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
+            cluster.runMillis(10_000);
+            correctDisks = new DiskDamage(cluster.servers);
+            cluster.saveEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
+            cluster.runMillis(10_000);
+            discardedDisks = new DiskDamage(cluster.servers);
+            player.getSdk().close();
+            cluster.servers.getNodes(Role.CHUNKSTORE).forEach(correctDisks::rollBackDisk);
+            rollBackLog();
+            for (int count = 0; count < leaderChangeCount; count++) {
+                ClusterNode leader = cluster.findLeader(Role.COMMITLOG);
+                leader.crashProcess();
+                leader.ensureRunning();
+                cluster.waitUntil(leader::isServing);
+                LogRollbackTest.appendMarker(cluster, new ComparisonOperator(cluster.servers).getLog());
+            }
+            cluster.runMillis(10_000);
+            rollBackLog();
+        }
+
+        /** Starts two of the chest's three stores on {@code disks}. */
+        void restoreStores(DiskDamage disks) {
+            stores.subList(0, 2).forEach(disks::rollBackDisk);
+            stores.forEach(ClusterNode::ensureRunning);
+            cluster.runMillis(5000);
+            cluster.servers.waitUntilReplicated();
+        }
+
+        void assertChestHasNoDiscardedEdit() {
+            stores.getLast().crashProcess();
+            assertThat(cluster.countItems(cluster.logIn(2), CHEST)).isEqualTo(4);
+        }
+
+        private void rollBackLog() throws IOException {
+            cluster.servers.getNodes().forEach(ClusterNode::losePower);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(correctDisks::rollBackDisk);
+            LogRollbackTest.acceptRollback(cluster, true);
+            cluster.servers.waitUntilReplicated();
+        }
     }
 
     /** The store was empty during the acceptance, and only its old disk has the lost edit. */

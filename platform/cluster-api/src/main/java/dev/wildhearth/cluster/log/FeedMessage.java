@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param laggingPartitions partitions that have more records up to {@code position} than were sent
  * @param truncatedPartitions partitions whose next records are gone, and which are no longer followed
  * @param discardedPartitions partitions followed from a position that an accepted rollback has discarded, and no longer followed
+ * @param unconfirmedPartitions partitions followed from a position that a rollback of which the log has no record may have discarded
  * @param histories present after each choice of a branch and each follow request
  * @param recoveryState present at the start of the feed, and after each change
  */
@@ -23,6 +24,7 @@ public record FeedMessage(
         List<Integer> laggingPartitions,
         List<Integer> truncatedPartitions,
         List<Integer> discardedPartitions,
+        List<Integer> unconfirmedPartitions,
         List<PartitionHistory.Entry> histories,
         Optional<RecoveryState> recoveryState) {
     /** Consecutive records of one partition, in the format of {@link RecordCursor}. */

@@ -9,7 +9,7 @@ public final class LogProtocols {
             Protocol.of("log-commit", 8, CommitRequest.class, LeaderMessage.class, Role.WORKER);
 
     public static final Protocol<FeedRequest, FeedMessage> FEED =
-            Protocol.of("log-feed", 6, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);
+            Protocol.of("log-feed", 7, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);
 
     public static final Protocol<ProgressReport, LeaderMessage> PROGRESS =
             Protocol.of("log-progress", 5, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);

@@ -25,6 +25,9 @@ public interface RecordFeed {
         /** The copy has records that an accepted rollback has discarded, and the partition is no longer followed. */
         default void onHistoryDiscarded(int partition) {}
 
+        /** The copy may have records that a rollback has discarded. Precedes the partition's other events, and may be repeated. */
+        default void onHistoryUnconfirmed(int partition) {}
+
         /** Precedes every event at or after {@code branchPosition}, and may be repeated. */
         default void onBranchChosen(int partition, long branchPosition) {}
     }

@@ -224,6 +224,13 @@ public final class RecordFeedClient implements RecordFeed {
         }
     }
 
+    private void deliverUnconfirmedHistory(FeedMessage message, int partition) {
+        Subscription subscription = subscriptions.get(partition);
+        if (subscription != null && subscription.isServedBy(message)) {
+            listener.onHistoryUnconfirmed(partition);
+        }
+    }
+
     /** The incarnations also show a rollback whose record the log has lost in a later one. */
     private void cancelDiscardedHistories(RecoveryState state) {
         for (Subscription subscription : new ArrayList<>(subscriptions.values())) {
@@ -276,6 +283,7 @@ public final class RecordFeedClient implements RecordFeed {
                 cancelDiscardedHistories(state);
             });
             message.discardedPartitions().forEach(partition -> deliverDiscardedHistory(message, partition));
+            message.unconfirmedPartitions().forEach(partition -> deliverUnconfirmedHistory(message, partition));
             for (PartitionHistory.Entry entry : message.histories()) {
                 if (subscriptions.containsKey(entry.partition())) {
                     listener.onBranchChosen(entry.partition(), entry.history().branchPosition());

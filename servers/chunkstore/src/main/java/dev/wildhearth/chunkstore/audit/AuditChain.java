@@ -20,7 +20,7 @@ public final class AuditChain {
         }
     }
 
-    /** Times are the store's wall clock when the first and last block were written. */
+    /** Times are the {@linkplain AuditTrail retention clock} when the first and last block were written. */
     public record Segment(long lastPosition, long firstMillis, long lastMillis, long byteCount) {}
 
     /** Below a power of two, so that the last record of a block rarely doubles the buffer. */
@@ -35,10 +35,13 @@ public final class AuditChain {
     private long unflushedBytes;
     private long trimmedPosition;
 
+    private long clockMillis;
+
     /** Whether the next blocks extend the last segment. */
     private boolean isSegmentOpen;
 
-    AuditChain(Table table, int partition, Summary summary) {
+    AuditChain(Table table, int partition, Summary summary, long clockMillis) {
+        this.clockMillis = clockMillis;
         this.table = table;
         this.partition = partition;
         segments = new ArrayDeque<>(summary.segments());
@@ -67,19 +70,28 @@ public final class AuditChain {
         return unflushedBytes > 0 || !unflushedChanges.isEmpty();
     }
 
-    Summary drainChanges(List<RowChange> changes, long nowMillis) {
+    Summary drainChanges(List<RowChange> changes) {
         if (block.size() > 0) {
             finishBlock();
         }
         if (unflushedBytes > 0) {
-            Segment start = isSegmentOpen ? segments.removeLast() : new Segment(0, nowMillis, nowMillis, 0);
-            segments.add(new Segment(lastPosition, start.firstMillis(), nowMillis, start.byteCount() + unflushedBytes));
+            Segment start = isSegmentOpen ? segments.removeLast() : new Segment(0, clockMillis, clockMillis, 0);
+            segments.add(
+                    new Segment(lastPosition, start.firstMillis(), clockMillis, start.byteCount() + unflushedBytes));
             isSegmentOpen = true;
             unflushedBytes = 0;
         }
         changes.addAll(unflushedChanges);
         unflushedChanges.clear();
         return new Summary(trimmedPosition, List.copyOf(segments));
+    }
+
+    long getClockMillis() {
+        return clockMillis;
+    }
+
+    void advanceClock(long elapsedMillis) {
+        clockMillis += elapsedMillis;
     }
 
     long getTrimmedPosition() {

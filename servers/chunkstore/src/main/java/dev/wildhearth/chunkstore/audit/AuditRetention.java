@@ -14,21 +14,21 @@ public record AuditRetention(long maxBytes, Duration maxAge) {
     private static final int SEGMENTS_PER_BYTE_LIMIT = 16;
     private static final int SEGMENTS_PER_AGE_LIMIT = 16;
 
-    public void trimTrails(List<AuditTrail> trails, long nowMillis) {
+    public void trimTrails(List<AuditTrail> trails) {
         long playerBytes =
-                trimChains(trails.stream().map(trail -> trail.playerChain).toList(), maxBytes / 4 * 3, nowMillis);
-        trimChains(
-                trails.stream().map(trail -> trail.machineChain).toList(), maxBytes / 8 * 7 - playerBytes, nowMillis);
+                trimChains(trails.stream().map(trail -> trail.playerChain).toList(), maxBytes / 4 * 3);
+        trimChains(trails.stream().map(trail -> trail.machineChain).toList(), maxBytes / 8 * 7 - playerBytes);
     }
 
     /** Deletes segments in the order of their last positions, and returns the size of the remaining ones. */
-    private long trimChains(List<AuditChain> chains, long limitBytes, long nowMillis) {
-        closeSegments(chains, limitBytes, nowMillis);
+    private long trimChains(List<AuditChain> chains, long limitBytes) {
+        closeSegments(chains, limitBytes);
         long totalBytes = 0;
         var oldestFirst = new PriorityQueue<AuditChain>(
                 Comparator.comparingLong(chain -> chain.getFirstSegment().lastPosition()));
         for (AuditChain chain : chains) {
-            while (chain.hasSegments() && nowMillis - chain.getFirstSegment().lastMillis() > maxAge.toMillis()) {
+            while (chain.hasSegments()
+                    && chain.getClockMillis() - chain.getFirstSegment().lastMillis() > maxAge.toMillis()) {
                 chain.trimFirstSegment();
             }
             if (chain.hasSegments()) {
@@ -48,14 +48,15 @@ public record AuditRetention(long maxBytes, Duration maxAge) {
     }
 
     /** Ends the segments of all chains together, so that a quiet partition's spans no more time than a busy one's. */
-    private void closeSegments(List<AuditChain> chains, long limitBytes, long nowMillis) {
+    private void closeSegments(List<AuditChain> chains, long limitBytes) {
         long openBytes = 0;
         long openMillis = 0;
         for (AuditChain chain : chains) {
             if (chain.isSegmentOpen()) {
                 openBytes += chain.getLastSegment().byteCount();
-                openMillis =
-                        Math.max(openMillis, nowMillis - chain.getLastSegment().firstMillis());
+                openMillis = Math.max(
+                        openMillis,
+                        chain.getClockMillis() - chain.getLastSegment().firstMillis());
             }
         }
         if (openBytes >= limitBytes / SEGMENTS_PER_BYTE_LIMIT

@@ -4,9 +4,16 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.world.ResourceDelta;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Appends one partition's records to its chains. They are stored with the checkpoint that contains their effects. */
+/**
+ * Appends one partition's records to its chains. They are stored with the checkpoint that contains their effects.
+ *
+ * <p>Records age by the trail's retention clock, which counts the monotonic time for which a store has had the trail open.
+ * It is stored and copied with the trail, so no wall clock decides a deletion.
+ */
 public final class AuditTrail {
     /** A delta of a record, and the end of its encoding in that record. */
     public interface EncodedDelta {
@@ -19,22 +26,43 @@ public final class AuditTrail {
      * What a partition's header records about its trail.
      *
      * @param breakPosition the last position whose changes are not in the trail, or 0
+     * @param clockMillis the retention clock
      */
-    public record Summary(AuditChain.Summary playerChain, AuditChain.Summary machineChain, long breakPosition) {
-        public static final Summary EMPTY = new Summary(AuditChain.Summary.EMPTY, AuditChain.Summary.EMPTY, 0);
+    public record Summary(
+            AuditChain.Summary playerChain, AuditChain.Summary machineChain, long breakPosition, long clockMillis) {
+        public static final Summary EMPTY = new Summary(AuditChain.Summary.EMPTY, AuditChain.Summary.EMPTY, 0, 0);
+
+        /**
+         * Converts a summary of store format 3 or earlier, whose segments have Unix times. The clock continues from the
+         * earlier of the chains' last writes, so no segment gains age.
+         */
+        public static Summary createFromUnixTimes(
+                AuditChain.Summary playerChain, AuditChain.Summary machineChain, long breakPosition) {
+            long clockMillis = Stream.of(playerChain.segments(), machineChain.segments())
+                    .filter(segments -> !segments.isEmpty())
+                    .mapToLong(segments -> segments.getLast().lastMillis())
+                    .min()
+                    .orElse(0);
+            return new Summary(playerChain, machineChain, breakPosition, clockMillis);
+        }
 
         AuditChain.Summary getChain(Table table) {
             return table == Table.AUDIT ? playerChain : machineChain;
         }
     }
 
+    /** Bounds the age that an idle trail loses in a restart. */
+    private static final long MAX_UNFLUSHED_CLOCK_MILLIS =
+            Duration.ofMinutes(10).toMillis();
+
     final AuditChain playerChain;
     final AuditChain machineChain;
     private long breakPosition;
+    private long unflushedClockMillis;
 
     public AuditTrail(int partition, Summary summary) {
-        playerChain = new AuditChain(Table.AUDIT, partition, summary.playerChain());
-        machineChain = new AuditChain(Table.MACHINE_AUDIT, partition, summary.machineChain());
+        playerChain = new AuditChain(Table.AUDIT, partition, summary.playerChain(), summary.clockMillis());
+        machineChain = new AuditChain(Table.MACHINE_AUDIT, partition, summary.machineChain(), summary.clockMillis());
         breakPosition = summary.breakPosition();
     }
 
@@ -62,15 +90,28 @@ public final class AuditTrail {
     }
 
     public boolean hasUnflushedChanges() {
-        return playerChain.hasUnflushedChanges() || machineChain.hasUnflushedChanges();
+        return playerChain.hasUnflushedChanges()
+                || machineChain.hasUnflushedChanges()
+                || unflushedClockMillis >= MAX_UNFLUSHED_CLOCK_MILLIS;
+    }
+
+    /** Ages the records by {@code elapsedMillis} of monotonic time. */
+    public void advanceClock(long elapsedMillis) {
+        if (playerChain.hasSegments() || machineChain.hasSegments()) {
+            playerChain.advanceClock(elapsedMillis);
+            machineChain.advanceClock(elapsedMillis);
+            unflushedClockMillis += elapsedMillis;
+        }
     }
 
     /** Moves the unflushed blocks and deletions to {@code changes}, and returns the summary that holds after them. */
-    public Summary drainChanges(List<RowChange> changes, long nowMillis) {
+    public Summary drainChanges(List<RowChange> changes) {
+        unflushedClockMillis = 0;
         return new Summary(
-                playerChain.drainChanges(changes, nowMillis),
-                machineChain.drainChanges(changes, nowMillis),
-                breakPosition);
+                playerChain.drainChanges(changes),
+                machineChain.drainChanges(changes),
+                breakPosition,
+                playerChain.getClockMillis());
     }
 
     private static void appendPart(AuditChain chain, AuditRecord record, byte[] part) {

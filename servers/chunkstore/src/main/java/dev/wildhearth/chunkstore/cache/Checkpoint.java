@@ -66,8 +66,7 @@ final class Checkpoint {
         entries = List.copyOf(partition.dirtyEntries);
         partition.dirtyEntries.clear();
         entries.forEach(entry -> entry.pendingCheckpointNumber = number);
-        AuditTrail.Summary audit =
-                partition.auditTrail.drainChanges(changes, context.getLoop().getWallClockMillis());
+        AuditTrail.Summary audit = partition.auditTrail.drainChanges(changes);
         changes.add(new PartitionHeader(position, audit).toChange(partition.index));
     }
 

@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param isMigrated whether the copy predates comparisons, and may have lost rows silently; it is not served
  * @param origin present until the copy has matched one that does not derive from this store's; it is served, but not counted
  * @param isSuspect whether the copy differed from the others in its last comparison; it is not served
- * @param branchPosition the last choice of a branch that the copy reflects, or 0
+ * @param branchPosition the last choice of a branch that the copy reflects, 0, or {@link #UNKNOWN_BRANCH_POSITION}
  * @param comparedPosition the marker of the last comparison that the copy passed, or 0
  * @param comparedMillis the wall-clock time from which the interval until the next comparison counts, or 0
  */
@@ -31,6 +31,12 @@ public record CopyStatus(
 
     /** The status of a copy without a status row. */
     public static final CopyStatus MIGRATED = new CopyStatus(true, Optional.empty(), false, 0, 0, 0);
+
+    /**
+     * Marks a copy that may have edits which a rollback has discarded. It precedes every branch, so the copy is not served and
+     * has no vote until it has matched a copy of the current one.
+     */
+    public static final long UNKNOWN_BRANCH_POSITION = -1;
 
     /** The key in {@link Table#HEADER}. Higher keys belong to {@link ConflictSet}. */
     public static final long ROW_KEY = 1;
@@ -53,6 +59,10 @@ public record CopyStatus(
 
     public CopyStatus withSuspicion(boolean newIsSuspect) {
         return new CopyStatus(isMigrated, origin, newIsSuspect, branchPosition, comparedPosition, comparedMillis);
+    }
+
+    public CopyStatus withUnknownBranch() {
+        return new CopyStatus(isMigrated, origin, isSuspect, UNKNOWN_BRANCH_POSITION, comparedPosition, comparedMillis);
     }
 
     public CopyStatus withComparison(long markerPosition, long wallClockMillis) {

@@ -253,6 +253,7 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
     public void onWatermark(int partition, long position) {
         admitArrivals();
         Cursor cursor = getCursor(partition);
+        cursor.partition.hasWatermark = true;
         if (queuedEventCount == 0 || cursor.events.isEmpty()) {
             applier.advancePosition(cursor.partition, position);
             checkCatchUp(cursor);
@@ -270,6 +271,11 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
     @Override
     public void onHistoryDiscarded(int index) {
         context.partitions().reportDiscardedHistory(getCursor(index).partition);
+    }
+
+    @Override
+    public void onHistoryUnconfirmed(int index) {
+        context.partitions().reportUnconfirmedHistory(getCursor(index).partition);
     }
 
     @Override

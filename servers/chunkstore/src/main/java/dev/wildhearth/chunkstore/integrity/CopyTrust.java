@@ -68,6 +68,17 @@ public final class CopyTrust implements PartitionTable.Listener {
                 "an accepted rollback has discarded the copy's last records: position=" + partition.getPosition());
     }
 
+    @Override
+    public void onHistoryUnconfirmed(Partition partition) {
+        if (partition.status.branchPosition() != CopyStatus.UNKNOWN_BRANCH_POSITION) {
+            LOGGER.warn(
+                    "A rollback may have discarded records of this copy; it is not served until it matches another: partition={} position={}",
+                    partition.index,
+                    partition.getPosition());
+            setStatus(partition, partition.status.withUnknownBranch(), false);
+        }
+    }
+
     boolean wasReplacedAfter(int partition, long position) {
         return replacedPositions[partition] > position;
     }

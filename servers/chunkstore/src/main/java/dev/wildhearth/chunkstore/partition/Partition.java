@@ -57,6 +57,9 @@ public final class Partition {
     /** Whether the copy has reached the end of the log since it was opened. */
     public boolean isCaughtUp;
 
+    /** Whether the feed has continued from the copy's position since it was opened. */
+    public boolean hasWatermark;
+
     public boolean isAssigned;
 
     /** Whether the log lacks the next records. {@link AuditReplayer} then obtains them from a peer. */
@@ -160,6 +163,11 @@ public final class Partition {
      */
     public boolean isCounted() {
         return isVerified() || (isTrusted() && isProvisional) || history.isStopped();
+    }
+
+    /** Returns whether the log has checked the copy's position, and no rollback can have discarded its records. */
+    public boolean isHistoryConfirmed() {
+        return (hasWatermark || isTruncated) && status.branchPosition() != CopyStatus.UNKNOWN_BRANCH_POSITION;
     }
 
     public boolean hasPendingAuditRecords() {

@@ -25,13 +25,15 @@ public record PartitionHeader(long position, AuditTrail.Summary audit) {
         return new RowChange.Put(Table.HEADER, partition, 0, CODEC.encode(this));
     }
 
-    /** A header of format 1 ends after its only chain. */
+    /** A header of format 1 ends after its only chain, and one of format 2 or 3 before the retention clock. */
     private static PartitionHeader read(ByteReader reader) {
         long position = reader.readLong();
         AuditChain.Summary playerChain = CHAIN_CODEC.read(reader);
+        AuditChain.Summary machineChain = reader.hasRemaining() ? CHAIN_CODEC.read(reader) : AuditChain.Summary.EMPTY;
+        long breakPosition = reader.hasRemaining() ? reader.readLong() : 0;
         AuditTrail.Summary audit = reader.hasRemaining()
-                ? new AuditTrail.Summary(playerChain, CHAIN_CODEC.read(reader), reader.readLong())
-                : new AuditTrail.Summary(playerChain, AuditChain.Summary.EMPTY, 0);
+                ? new AuditTrail.Summary(playerChain, machineChain, breakPosition, reader.readLong())
+                : AuditTrail.Summary.createFromUnixTimes(playerChain, machineChain, breakPosition);
         return new PartitionHeader(position, audit);
     }
 }

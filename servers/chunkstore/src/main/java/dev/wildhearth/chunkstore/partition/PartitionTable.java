@@ -26,6 +26,9 @@ public final class PartitionTable {
         /** {@code partition} has records that the log has discarded in a rollback. The listener closes the copy. */
         default void onHistoryDiscarded(Partition partition) {}
 
+        /** The log cannot tell whether a rollback has discarded records of the copy. */
+        default void onHistoryUnconfirmed(Partition partition) {}
+
         /** {@link PartitionTable#isDamaged} has changed. */
         default void onDamageChanged(int index) {}
 
@@ -99,6 +102,10 @@ public final class PartitionTable {
 
     public void reportDiscardedHistory(Partition partition) {
         listeners.forEach(listener -> listener.onHistoryDiscarded(partition));
+    }
+
+    public void reportUnconfirmedHistory(Partition partition) {
+        listeners.forEach(listener -> listener.onHistoryUnconfirmed(partition));
     }
 
     public void reportMismatch(int index) {

@@ -59,7 +59,7 @@ public final class PeerService {
         Partition partition = request instanceof PeerProtocol.ReadRecords || request instanceof PeerProtocol.ReadDigests
                 ? context.partitions().findOpen(request.partition())
                 : context.partitions().findServed(request.partition());
-        if (partition == null) {
+        if (partition == null || !partition.isHistoryConfirmed()) {
             responder.accept(new PeerProtocol.Unavailable());
             return;
         }

@@ -181,11 +181,10 @@ final class AuditReplayer implements PartitionTable.Listener {
 
         /** Applies as much of {@code page} as fits the memory, and writes the result if that is due. */
         private void startStep(PeerProtocol.Records page, boolean isExclusive) {
-            long nowMillis = context.getLoop().getWallClockMillis();
             context.storage()
                     .submitRead(
                             executor,
-                            rows -> applyPage(rows, page, nowMillis, isExclusive),
+                            rows -> applyPage(rows, page, isExclusive),
                             result -> result.ifPresent(present -> writeResult(present, () -> {
                                 if (isExclusive) {
                                     finishExclusiveStep();
@@ -205,7 +204,7 @@ final class AuditReplayer implements PartitionTable.Listener {
         }
 
         /** Runs on {@link #executor}. */
-        private PageResult applyPage(RowReader rows, PeerProtocol.Records page, long nowMillis, boolean isExclusive)
+        private PageResult applyPage(RowReader rows, PeerProtocol.Records page, boolean isExclusive)
                 throws IOException {
             List<RowReplay.DecodedRecord> records;
             try {
@@ -223,7 +222,7 @@ final class AuditReplayer implements PartitionTable.Listener {
             }
 
             boolean isWriteDue = page.isLast() || rowReplay.estimateHeapBytes() > maxHeapBytes;
-            return new PageResult.Applied(isWriteDue ? rowReplay.drainChanges(nowMillis) : List.of());
+            return new PageResult.Applied(isWriteDue ? rowReplay.drainChanges() : List.of());
         }
 
         private void finishPage(PeerProtocol.Records page, PageResult result) {

@@ -113,7 +113,7 @@ final class RowReplay {
     }
 
     /** Returns one atomic write, which must complete before the next records are applied. */
-    List<RowChange> drainChanges(long nowMillis) {
+    List<RowChange> drainChanges() {
         var changes = new ArrayList<RowChange>();
         for (long key : new LongAVLTreeSet(entries.keySet())) {
             Entry entry = entries.get(key);
@@ -122,7 +122,7 @@ final class RowReplay {
             }
         }
         changes.addAll(conflictChanges);
-        AuditTrail.Summary audit = partition.auditTrail.drainChanges(changes, nowMillis);
+        AuditTrail.Summary audit = partition.auditTrail.drainChanges(changes);
         changes.add(partition
                 .auditStatus
                 .withPendingRecords(startPosition, getPosition())

@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Binds a database to one storage format and one world. */
 public final class StoreIdentity {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     /** The rows of this format are valid in the current one, whose chain starts with the next write. */
     private static final int OLDEST_FORMAT_VERSION = 1;

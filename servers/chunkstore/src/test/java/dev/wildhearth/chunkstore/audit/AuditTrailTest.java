@@ -23,6 +23,8 @@ class AuditTrailTest {
     private record Delta(ResourceDelta delta, int endOffset) implements AuditTrail.EncodedDelta {}
 
     private static final int MAX_BYTES = 1 << 20;
+    private static final Duration MAX_AGE = Duration.ofDays(1);
+    private static final AuditRetention RETENTION = new AuditRetention(MAX_BYTES, MAX_AGE);
     private static final int BUSY_PARTITION = 0;
     private static final int QUIET_PARTITION = 1;
     private static final long MACHINE = 0;
@@ -92,6 +94,44 @@ class AuditTrailTest {
                 .isBetween(MAX_BYTES * 3L / 4, (long) MAX_BYTES);
     }
 
+    @Test
+    void recordsAgeAcrossRestarts() throws IOException {
+        appendRecord(BUSY_PARTITION, 1, PLAYER);
+        applyRetention();
+        AuditTrail trail = trails.get(BUSY_PARTITION);
+        trail.advanceClock(MAX_AGE.toMillis());
+        assertThat(trail.hasUnflushedChanges()).isTrue();
+
+        assertExpiresAfter(trail.drainChanges(new ArrayList<>()), 0);
+    }
+
+    @Test
+    void recordsWithUnixTimesKeepTheirAge() {
+        long unixMillis = 1_800_000_000_000L;
+        var playerChain = new AuditChain.Summary(
+                0,
+                List.of(
+                        new AuditChain.Segment(1, unixMillis, unixMillis, 1),
+                        new AuditChain.Segment(2, unixMillis + 1000, unixMillis + 1000, 1)));
+        long wrongMillis = unixMillis + Duration.ofDays(90).toMillis();
+        var machineChain = new AuditChain.Summary(0, List.of(new AuditChain.Segment(3, wrongMillis, wrongMillis, 1)));
+
+        assertExpiresAfter(
+                AuditTrail.Summary.createFromUnixTimes(playerChain, machineChain, 0), MAX_AGE.toMillis() - 1000);
+    }
+
+    /** Checks when a trail that opens from {@code summary} deletes the record at position 1. */
+    private static void assertExpiresAfter(AuditTrail.Summary summary, long remainingMillis) {
+        var trail = new AuditTrail(BUSY_PARTITION, summary);
+        trail.advanceClock(remainingMillis);
+        RETENTION.trimTrails(List.of(trail));
+        assertThat(trail.getTrimmedPosition(Table.AUDIT)).isZero();
+
+        trail.advanceClock(1);
+        RETENTION.trimTrails(List.of(trail));
+        assertThat(trail.getTrimmedPosition(Table.AUDIT)).isEqualTo(1);
+    }
+
     private AuditRecord appendRecord(int partition, int valueBytes, long... playerIds) {
         var encoding = new ByteWriter();
         var deltas = new ArrayList<Delta>();
@@ -114,12 +154,12 @@ class AuditTrailTest {
     private void applyRetention() throws IOException {
         flushTrail(BUSY_PARTITION);
         flushTrail(QUIET_PARTITION);
-        new AuditRetention(MAX_BYTES, Duration.ofDays(1)).trimTrails(trails, position);
+        RETENTION.trimTrails(trails);
     }
 
     private AuditReader flushTrail(int partition) throws IOException {
         var changes = new ArrayList<RowChange>();
-        AuditTrail.Summary summary = trails.get(partition).drainChanges(changes, position);
+        AuditTrail.Summary summary = trails.get(partition).drainChanges(changes);
         rows.writeChanges(changes);
         return new AuditReader(rows, partition, position, summary, List.of());
     }
