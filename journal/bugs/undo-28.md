@@ -12,7 +12,7 @@ not answer and no other has deleted that record. An omission before all selected
 
 **Cost.** The operator must run the command again once the store has returned. That also applies to disputed records while a store is down.
 
-**Limit.** The check misses records that are confirmed between the scan and the check, and those before a later loss in the same partition.
+**Limit.** The check missed records that are confirmed between the scan and the check, and those before a later loss in the same partition, until [undo-34](undo-34.md).
 
 **Tests.** `UndoCoverageTest.revertsNothingBeforeUnconfirmedRecords` failed before the fix. `revertsEditsAfterUnconfirmedRecords` and
 `revertsEditsBeforeDeletedRecordsWhileAStoreIsDown` show what is not refused.

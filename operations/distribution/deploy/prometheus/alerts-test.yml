@@ -197,3 +197,13 @@ tests:
     exp_alerts:
     - exp_labels: {severity: ticket}
       exp_annotations: {summary: "The continuous backup lacks over five minutes of edits."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_worker_undo_idle_seconds{node="n"}', values: 0+5x200}
+  alert_rule_test:
+  - {alertname: WildhearthUndoUnfinished, eval_time: 4m}
+  - alertname: WildhearthUndoUnfinished
+    eval_time: 10m
+    exp_alerts:
+    - exp_labels: {severity: ticket}
+      exp_annotations: {summary: "An unfinished undo pauses machines; run it again, or run undo --abort."}

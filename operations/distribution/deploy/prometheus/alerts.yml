@@ -85,6 +85,10 @@ groups:
     for: 10m
     labels: {severity: ticket}
     annotations: {summary: "{{ $labels.node }} has a warning, such as a failed reload or an expiring certificate."}
+  - alert: WildhearthUndoUnfinished
+    expr: max(wildhearth_worker_undo_idle_seconds) > 300
+    labels: {severity: ticket}
+    annotations: {summary: "An unfinished undo pauses machines; run it again, or run undo --abort."}
   - alert: WildhearthGatewayNearlyFull
     expr: wildhearth_gateway_connections > 16000
     for: 10m

@@ -1,7 +1,6 @@
 package dev.wildhearth.undo;
 
 import dev.wildhearth.cluster.store.AuditQuery;
-import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.undo.EditId;
@@ -34,16 +33,16 @@ final class EditFinder {
 
     private List<RecordedEdit> readEdits() {
         AuditQuery query = selection.query();
-        AuditScan.Coverage coverage = history.clients()
-                .scanAuditTrail(
-                        query.withPositions(query.afterPosition(), history.endPosition()),
-                        UndoProgress.Phase.SEARCHING,
-                        history.onProgress(),
-                        (editId, delta) -> {
-                            if (selectsEdit(delta)) {
-                                addDelta(editId, delta);
-                            }
-                        });
+        var scan = new CheckedScan(
+                history.clients(),
+                query.withPositions(query.afterPosition(), history.endPosition()),
+                UndoProgress.Phase.SEARCHING,
+                history.onProgress(),
+                (editId, delta) -> {
+                    if (editId.position() <= selection.lastPosition() && selectsEdit(delta)) {
+                        addDelta(editId, delta);
+                    }
+                });
         history.readEdits(
                 edits.values().stream()
                         .filter(edit -> !edit.hasAllDeltas())
@@ -53,14 +52,10 @@ final class EditFinder {
                 UndoProgress.Phase.SEARCHING,
                 this::addDelta);
         edits.values().removeIf(edit -> edit.deltas().values().stream().noneMatch(this::hasRevertedMutation));
-        coverage.trimmedUntilMillis().ifPresent(history.onTrimming()::accept);
+        scan.getCoverage().trimmedUntilMillis().ifPresent(history.onTrimming()::accept);
         List<RecordedEdit> sortedEdits = RecordedEdit.sortByExecution(edits.values());
         if (!sortedEdits.isEmpty()) {
-            history.clients()
-                    .requireConfirmedRecords(
-                            coverage,
-                            query.filter(),
-                            sortedEdits.getFirst().id().position());
+            scan.requirePermanentOmissions(sortedEdits.getFirst().id().position());
         }
         return sortedEdits;
     }

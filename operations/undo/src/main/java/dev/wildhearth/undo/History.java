@@ -35,13 +35,12 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
         for (int index = 0; index < positions.length; index += MAX_QUERY_POSITIONS) {
             AuditQuery query = AuditQuery.ofBatches(
                     Arrays.copyOfRange(positions, index, Math.min(positions.length, index + MAX_QUERY_POSITIONS)));
-            AuditScan.Coverage coverage =
-                    clients.scanAuditTrail(query.withFilter(filter), phase, onProgress, (editId, delta) -> {
-                        if (editIds.contains(editId)) {
-                            consumer.accept(editId, delta);
-                        }
-                    });
-            clients.requireConfirmedRecords(coverage, filter, positions[index]);
+            var scan = new CheckedScan(clients, query.withFilter(filter), phase, onProgress, (editId, delta) -> {
+                if (editIds.contains(editId)) {
+                    consumer.accept(editId, delta);
+                }
+            });
+            scan.requirePermanentOmissions(positions[index]);
         }
     }
 

@@ -38,8 +38,7 @@ final class PreviewWorld implements UndoTarget, Environment {
     private final Engine engine;
     private final Map<ResourceId, Resource> resources = new HashMap<>();
 
-    /** {@code stepNumber} is that of the journal's last entry. */
-    PreviewWorld(UndoClients clients, long stepNumber, long position) {
+    PreviewWorld(UndoClients clients, JournalEntry lastEntry, long position) {
         this.clients = clients;
         this.position = position;
         GameContent content = clients.fetchContent();
@@ -49,7 +48,7 @@ final class PreviewWorld implements UndoTarget, Environment {
         };
         engine = new Engine(new RuleRegistry(List.of(definitions)), clients.getWorld(), Quotas.DEFAULTS);
         Resource journal = Resource.createInitial(JournalEntry.RESOURCE_ID);
-        journal.apply(new JournalEntry(0, stepNumber, List.of()).toMutation());
+        journal.apply(lastEntry.toMutation());
         resources.put(journal.getId(), journal);
     }
 

@@ -10,6 +10,7 @@ import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.PassResults;
 import dev.wildhearth.world.undo.Reversal;
+import dev.wildhearth.world.undo.UndoOperation;
 import dev.wildhearth.world.undo.UndoStep;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Divides edits into consecutively numbered steps, and runs one step at a time. */
 final class StepSequence {
@@ -29,28 +29,20 @@ final class StepSequence {
     private static final int MAX_BYTES = 2 << 20;
 
     private static final Codec<EditEffect> EFFECT_CODEC = Codecs.derive(EditEffect.class);
-    private static final long PAUSE_RENEWAL_NANOS = UndoStep.PAUSE_DURATION.toNanos() / 3;
 
     private final UndoTarget target;
     private final long runId;
     private final Consumer<UndoProgress> onProgress;
-    private final LongSupplier clockNanos;
     private final Set<ResourceId> pausedIds = new TreeSet<>();
-    private long lastRenewalNanos;
     private long lastStepNumber;
+    private UndoOperation operation;
 
-    StepSequence(
-            UndoTarget target,
-            long runId,
-            long lastStepNumber,
-            LongSupplier clockNanos,
-            Consumer<UndoProgress> onProgress) {
+    StepSequence(UndoTarget target, long runId, JournalEntry lastEntry, Consumer<UndoProgress> onProgress) {
         this.target = target;
         this.runId = runId;
-        this.lastStepNumber = lastStepNumber;
+        lastStepNumber = lastEntry.stepNumber();
+        operation = lastEntry.operation();
         this.onProgress = onProgress;
-        this.clockNanos = clockNanos;
-        lastRenewalNanos = clockNanos.getAsLong();
     }
 
     /** Returns whether any of {@code resourceIds} was not paused yet. */
@@ -67,13 +59,24 @@ final class StepSequence {
         setPauses(List.copyOf(resourceIds), false);
     }
 
+    /** Ends all pauses. */
+    void abortOperation() {
+        var _ = acceptEntry(
+                target.runStep(new UndoStep(runId, lastStepNumber + 1, List.of(), List.of(), List.of(), true))
+                        .orElseThrow(() -> new UndoException("a worker rejected the abort")));
+    }
+
+    /** Returns the resources that any command has paused, as of the last step. */
+    long getPausedResourceCount() {
+        return operation.pausedResourceCount();
+    }
+
     /** Returns the result for each of {@code effects}, which are in the order of their reversal. */
     List<Reversal> revertEffects(List<EditEffect> effects) {
         var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
         int maxEditCount = MAX_EDIT_COUNT;
         while (reversals.size() < effects.size()) {
-            renewPauses();
             List<EditEffect> stepEffects = selectPrefix(effects.subList(
                             reversals.size(), Math.min(effects.size(), reversals.size() + maxEditCount)))
                     .stream()
@@ -97,15 +100,6 @@ final class StepSequence {
         return reversals;
     }
 
-    private void renewPauses() {
-        long nowNanos = clockNanos.getAsLong();
-        if (nowNanos - lastRenewalNanos > PAUSE_RENEWAL_NANOS) {
-            lastRenewalNanos = nowNanos;
-            setPauses(List.copyOf(pausedIds), true);
-        }
-    }
-
-    /** A resource that is too full to store a pause gets none. */
     private void setPauses(List<ResourceId> resourceIds, boolean isPaused) {
         if (resourceIds.isEmpty()) {
             return;
@@ -118,8 +112,12 @@ final class StepSequence {
                     isPaused ? resourceIds : List.of(),
                     isPaused ? List.of() : resourceIds));
             var _ = acceptEntry(entry.orElseGet(this::runEmptyStep));
-            if (entry.isPresent() || resourceIds.size() == 1) {
+            if (entry.isPresent()) {
                 return;
+            }
+            if (resourceIds.size() == 1) {
+                throw new UndoException("a worker rejected the change of a pause; check its log, and run the command"
+                        + " again: resource_id=" + resourceIds.getFirst());
             }
         }
         setPauses(resourceIds.subList(0, resourceIds.size() / 2), isPaused);
@@ -138,6 +136,7 @@ final class StepSequence {
                             + entry.stepNumber());
         }
         lastStepNumber++;
+        operation = entry.operation();
         return entry.reversals();
     }
 

@@ -22,4 +22,13 @@ public final class Undo {
     public UndoReport revertEdits(UndoSelection selection, Consumer<UndoProgress> onProgress) {
         return new UndoRun(clients, selection, false, onProgress).runPasses();
     }
+
+    /** Ends the pauses of all unfinished commands, whose saved steps stay. Returns how many resources were paused. */
+    public long abortOperation() {
+        var steps = new StepSequence(
+                clients, clients.drawRunId(), clients.readJournalState().lastEntry(), _ -> {});
+        long pausedResourceCount = steps.getPausedResourceCount();
+        steps.abortOperation();
+        return pausedResourceCount;
+    }
 }

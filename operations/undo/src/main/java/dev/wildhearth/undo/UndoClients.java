@@ -10,13 +10,13 @@ import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
-import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.cluster.store.StoreReadClient;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
@@ -29,12 +29,15 @@ import dev.wildhearth.world.undo.UndoStep;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -107,10 +110,6 @@ public final class UndoClients implements UndoTarget {
         return awaitResult(callOnLoop(stepSender::fetchContent));
     }
 
-    long readMonotonicNanos() {
-        return callOnLoop(context.loop()::getMonotonicNanos);
-    }
-
     /**
      * Returns, by partition, the position up to which the audit trail may have deltas that a choice of a branch has
      * discarded or will discard. Requires a completed scan, which has waited for the partition map.
@@ -133,7 +132,7 @@ public final class UndoClients implements UndoTarget {
     }
 
     /** The journal's last step as of {@code position}. */
-    record JournalState(long stepNumber, long position) {}
+    record JournalState(JournalEntry lastEntry, long position) {}
 
     JournalState readJournalState() {
         long minPosition = fetchLogPosition();
@@ -143,8 +142,7 @@ public final class UndoClients implements UndoTarget {
                         new ReadProtocol.ReadResource(JournalEntry.RESOURCE_ID, false, true),
                         minPosition,
                         image::complete)));
-        return new JournalState(
-                JournalEntry.readFrom(result.image().toResource()).stepNumber(), result.position());
+        return new JournalState(JournalEntry.readFrom(result.image().toResource()), result.position());
     }
 
     /** Both callbacks run on the event loop. {@code consumer} receives the deltas of each resource in order. */
@@ -167,33 +165,27 @@ public final class UndoClients implements UndoTarget {
         }));
     }
 
-    /**
-     * Fails if a scan with {@code filter} has omitted records from {@code startPosition} only until a store returns. An
-     * undo would revert older edits before theirs, which a later undo cannot correct.
-     */
-    void requireConfirmedRecords(AuditScan.Coverage coverage, DeltaFilter filter, long startPosition) {
-        coverage.missingPositions().forEach((partition, position) -> {
-            AuditQuery query = AuditQuery.ofPositions(position - 1, position).withFilter(filter);
-            if (position >= startPosition && awaitResult(callOnLoop(() -> checkUnconfirmedRecord(partition, query)))) {
-                throw new UndoException("only an unavailable store can confirm audit records that the undo needs; check"
-                        + " `cluster status`, and run the command again once it has returned: partition=" + partition);
-            }
-        });
+    StoreAdminClient getStores() {
+        return stores;
     }
 
-    /** Completes with whether a copy does not answer, and no other has lost the record at the end of {@code query}. */
-    private CompletableFuture<Boolean> checkUnconfirmedRecord(int partition, AuditQuery query) {
-        var result = new CompletableFuture<Boolean>();
-        CompletableFuture<?>[] reads = partitionView.getServingStores(partition).stream()
-                .map(store -> stores.readAuditTrail(store, partition, query, _ -> {})
-                        .thenAccept(trimmedPosition -> {
-                            if (trimmedPosition >= query.endPosition()) {
-                                result.complete(false);
-                            }
-                        }))
-                .toArray(CompletableFuture<?>[]::new);
-        var _ = CompletableFuture.allOf(reads).whenComplete((_, failure) -> result.complete(failure != null));
-        return result;
+    /** Must be called on the event loop. */
+    List<NodeId> listServingStores(int partition) {
+        return List.copyOf(partitionView.getServingStores(partition));
+    }
+
+    /** Calls {@code request} for each of {@code partitions} on the event loop, and returns the results in that order. */
+    <T> List<T> queryPartitions(Collection<Integer> partitions, IntFunction<CompletableFuture<T>> request) {
+        var results = new ArrayList<T>();
+        var requests = new ArrayDeque<CompletableFuture<T>>();
+        for (int partition : partitions) {
+            requests.add(callOnLoop(() -> request.apply(partition)));
+            if (requests.size() == MAX_CONCURRENT_READS) {
+                results.add(awaitResult(requests.remove()));
+            }
+        }
+        requests.forEach(result -> results.add(awaitResult(result)));
+        return results;
     }
 
     private <T> T callOnLoop(Supplier<T> task) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoveries the items that were taken from holders to which others had moved them
  * @param conflicts what was not reverted, by kind and location
  * @param stoppedMachines the locations of the machines that stay stopped until a rule sets them again
+ * @param pausedResourceCount the resources that an unfinished command still pauses; for a preview, at its start
  * @param trimmedUntil the time up to which the audit trail may lack selected or later edits; null if it lacks none
  */
 public record UndoReport(
@@ -34,6 +35,7 @@ public record UndoReport(
         List<Recovery> recoveries,
         List<ConflictTotal> conflicts,
         List<String> stoppedMachines,
+        long pausedResourceCount,
         @Nullable String trimmedUntil) {
     /** Items that were taken from {@code location}. */
     public record Recovery(String location, int itemType, long uniqueId, long itemCount) {}
@@ -46,6 +48,7 @@ public record UndoReport(
             Collection<Reversal> reversals,
             long previouslyRevertedEditCount,
             List<Location> stoppedMachines,
+            long pausedResourceCount,
             Optional<Long> trimmedUntilMillis) {
         var recoveredCounts = new LinkedHashMap<Holding, Long>();
         var conflictCounts = new LinkedHashMap<Conflict, Long>();
@@ -84,6 +87,7 @@ public record UndoReport(
                 recoveries,
                 conflicts,
                 stoppedMachines.stream().map(Location::toString).toList(),
+                pausedResourceCount,
                 trimmedUntilMillis
                         .map(millis -> Instant.ofEpochMilli(millis).toString())
                         .orElse(null));

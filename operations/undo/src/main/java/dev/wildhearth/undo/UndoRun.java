@@ -77,13 +77,13 @@ final class UndoRun {
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
         UndoClients.JournalState journalState = clients.readJournalState();
         history = new History(clients, journalState.position(), this::recordTrimming, onProgress);
-        target = isPreview ? new PreviewWorld(clients, journalState.stepNumber(), journalState.position()) : clients;
-        steps = new StepSequence(
-                target, clients.drawRunId(), journalState.stepNumber(), clients::readMonotonicNanos, onProgress);
+        target = isPreview ? new PreviewWorld(clients, journalState.lastEntry(), journalState.position()) : clients;
+        steps = new StepSequence(target, clients.drawRunId(), journalState.lastEntry(), onProgress);
     }
 
     UndoReport runPasses() {
         var edits = new ArrayList<>(EditFinder.findEdits(history, selection));
+        new TimeBoundaries(history, selection.query()).requireConsistentClocks();
         edits.removeIf(edit -> edit.id().position() > selection.query().endPosition()
                 && !edit.getCause().isMachineStep());
         if (!edits.isEmpty()) {
@@ -116,6 +116,7 @@ final class UndoRun {
                         .toList(),
                 previouslyRevertedEditCount,
                 listStoppedMachines(edits),
+                steps.getPausedResourceCount(),
                 trimmedUntilMillis);
     }
 

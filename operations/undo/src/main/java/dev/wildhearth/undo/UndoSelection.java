@@ -21,10 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param followsItems whether items that others have moved since are taken from their present holders
  * @param keptDataPrefixes custom data under these key prefixes is neither compared nor restored
+ * @param lastPosition no later edit is selected, not even a machine's step
  */
-public record UndoSelection(AuditQuery query, boolean followsItems, List<String> keptDataPrefixes) {
+public record UndoSelection(AuditQuery query, boolean followsItems, List<String> keptDataPrefixes, long lastPosition) {
     /** The engine's own data. Most of it, such as quota totals and teleports, is not a rule's state. */
     private static final String RESERVED_KEY_PREFIX = "wildhearth/";
+
+    private UndoSelection(AuditQuery query, boolean followsItems) {
+        this(query, followsItems, List.of(), Long.MAX_VALUE);
+    }
 
     /** Selects the edits of {@code playerIds}, which must not be empty, and of their machines. */
     public static UndoSelection ofPlayers(List<Long> playerIds) {
@@ -45,20 +50,17 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
                 .map(ResourceId::getPlayerId)
                 .toList();
         return new UndoSelection(
-                AuditQuery.ALL.withFilter(DeltaFilter.ALL.withPlayers(validIds).withRules(List.copyOf(ruleIds))),
-                true,
-                List.of());
+                AuditQuery.ALL.withFilter(DeltaFilter.ALL.withPlayers(validIds).withRules(List.copyOf(ruleIds))), true);
     }
 
     /** Selects everyone's edits that changed {@code area}. */
     public static UndoSelection ofArea(ChunkRectangle area) {
-        return new UndoSelection(AuditQuery.ALL.withRectangle(area), false, List.of());
+        return new UndoSelection(AuditQuery.ALL.withRectangle(area), false);
     }
 
     /** Selects everyone's edits that changed the contents of {@code resourceId}. */
     public static UndoSelection ofResource(ResourceId resourceId) {
-        return new UndoSelection(
-                AuditQuery.ALL.withFilter(DeltaFilter.ALL.withResources(List.of(resourceId))), false, List.of());
+        return new UndoSelection(AuditQuery.ALL.withFilter(DeltaFilter.ALL.withResources(List.of(resourceId))), false);
     }
 
     /** A null {@code area} is the whole world. */
@@ -88,12 +90,21 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
         return withQuery(query.withPositions(query.afterPosition(), endPosition));
     }
 
+    /** Excludes all edits after the log position {@code lastPosition}. */
+    public UndoSelection withLastPosition(long lastPosition) {
+        if (lastPosition <= query.afterPosition()) {
+            throw new IllegalArgumentException("the position range is empty: afterPosition=%d lastPosition=%d"
+                    .formatted(query.afterPosition(), lastPosition));
+        }
+        return new UndoSelection(query, followsItems, keptDataPrefixes, lastPosition);
+    }
+
     public UndoSelection withFollowsItems(boolean newFollowsItems) {
-        return new UndoSelection(query, newFollowsItems, keptDataPrefixes);
+        return new UndoSelection(query, newFollowsItems, keptDataPrefixes, lastPosition);
     }
 
     public UndoSelection withKeptDataPrefixes(List<String> prefixes) {
-        return new UndoSelection(query, followsItems, List.copyOf(prefixes));
+        return new UndoSelection(query, followsItems, List.copyOf(prefixes), lastPosition);
     }
 
     List<Long> getPlayerIds() {
@@ -125,6 +136,6 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
     }
 
     private UndoSelection withQuery(AuditQuery newQuery) {
-        return new UndoSelection(newQuery, followsItems, keptDataPrefixes);
+        return new UndoSelection(newQuery, followsItems, keptDataPrefixes, lastPosition);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.engine.Engine;
@@ -17,6 +18,7 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.OldValues;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
@@ -46,10 +48,13 @@ final class RecordingWorld implements Environment, UndoTarget {
 
     private final Map<ResourceId, Resource> resources = new HashMap<>();
     private final Engine engine = new Engine(
-            new RuleRegistry(List.<GamePlugin>of(registry -> registry.addAction(RULE_ID, new BodyRule()))),
+            new RuleRegistry(List.<GamePlugin>of(registry -> {
+                registry.addAction(RULE_ID, new BodyRule());
+                registry.addMachine(RULE_ID + 1, new IdleRule());
+            })),
             WorldSettings.DEFAULTS,
             Quotas.DEFAULTS);
-    private final StepSequence steps = new StepSequence(this, 1, 0, () -> 0, _ -> {});
+    private final StepSequence steps = new StepSequence(this, 1, new JournalEntry(0, 0, List.of()), _ -> {});
     private Consumer<ActionTransaction> body = _ -> {};
     private long position;
 
@@ -63,6 +68,22 @@ final class RecordingWorld implements Environment, UndoTarget {
         public void apply(byte[] payload, ActionTransaction transaction) {
             body.accept(transaction);
         }
+    }
+
+    private static final class IdleRule implements Rule<byte[], MachineTransaction> {
+        @Override
+        public byte[] decodePayload(byte[] payload) {
+            return payload;
+        }
+
+        @Override
+        public void apply(byte[] payload, MachineTransaction transaction) {}
+    }
+
+    boolean isMachineDeferred(BlockPosition machinePosition) {
+        var machine = new Machine(RULE_ID + 1, "idle", new Machine.Schedule(1, 0), new byte[0]);
+        return engine.executeEdit(engine.prepareMachineStep(machinePosition, machine, 0, false), this)
+                instanceof ExecutionResult.Deferred;
     }
 
     RecordedEdit runEdit(Consumer<ActionTransaction> newBody) {

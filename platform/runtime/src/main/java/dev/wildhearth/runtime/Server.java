@@ -31,6 +31,11 @@ public interface Server {
         return List.of();
     }
 
+    /** Returns what needs an operator although edits are saved. It is called periodically, and may start a read for the next call. */
+    default List<String> checkWarnings() {
+        return List.of();
+    }
+
     /** Returns the age of the oldest unfinished write that edits may wait for, or zero if there is none. */
     default Duration getOldestWriteAge() {
         return Duration.ZERO;

@@ -26,6 +26,11 @@ public interface Environment {
     /** A run has scheduled a block update. Its commit may still fail. */
     default void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {}
 
+    /** Returns whether the undo operation {@code operationNumber} is known to have ended, and with it its pauses. */
+    default boolean hasUndoOperationEnded(long operationNumber) {
+        return false;
+    }
+
     /** Returns whether a ban may have suspended the machines of {@code ownerId}, whose steps are then deferred. */
     default boolean isOwnerSuspended(long ownerId) {
         return false;

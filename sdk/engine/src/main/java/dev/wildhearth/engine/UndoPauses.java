@@ -8,7 +8,6 @@ import dev.wildhearth.world.undo.EditEffect.LocationChange;
 import dev.wildhearth.world.undo.EditEffect.ValueChange;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.UndoKeys;
-import dev.wildhearth.world.undo.UndoStep;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -19,10 +18,13 @@ import java.util.List;
  * it in the data of block 0, because its custom data is not always loaded, and other resources in their custom data.
  */
 record UndoPauses(WorkingSet workingSet) {
-    private static final String KEY_PREFIX = UndoKeys.PREFIX + "pause/v1/";
+    private static final String KEY_PREFIX = UndoKeys.PAUSE_PREFIX;
 
-    /** The value is the command's run id and the pause's end in Unix milliseconds. */
-    private static final String RUN_KEY = KEY_PREFIX + "run";
+    /**
+     * The value is the command's run id and the operation's number. Release 0.3.0 stored a deadline under {@code run}
+     * instead. Such a pause has no effect, and the resource's next pause removes it.
+     */
+    private static final String RUN_KEY = KEY_PREFIX + "operation";
 
     // Bitmaps of 65,536 bits. Each page is an entry, whose key ends with the page's index.
     private static final String WRITTEN_BLOCKS = KEY_PREFIX + "blocks/";
@@ -30,21 +32,30 @@ record UndoPauses(WorkingSet workingSet) {
     private static final String REPLACED_CONTAINERS = KEY_PREFIX + "containers/";
     private static final int PAGE_BITS = 256;
 
-    void pauseResource(Resource resource, long runId) {
+    /** Returns whether {@code resource} had no pause of {@code operationNumber} before. */
+    boolean pauseResource(Resource resource, long runId, long operationNumber) {
+        boolean wasPaused = isPausedBy(resource, operationNumber);
         if (!hasPause(resource, runId)) {
-            resumeResource(resource);
+            removeEntries(resource);
         }
-        long endMillis = workingSet.environment.getWallClockMillis() + UndoStep.PAUSE_DURATION.toMillis();
         writeValue(
                 resource,
                 RUN_KEY,
                 ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(runId)
-                        .putLong(endMillis)
+                        .putLong(operationNumber)
                         .array());
+        return !wasPaused;
     }
 
-    void resumeResource(Resource resource) {
+    /** Returns whether {@code resource} had a pause of {@code operationNumber}. */
+    boolean resumeResource(Resource resource, long operationNumber) {
+        boolean wasPaused = isPausedBy(resource, operationNumber);
+        removeEntries(resource);
+        return wasPaused;
+    }
+
+    private void removeEntries(Resource resource) {
         List<String> keys = resource instanceof Chunk chunk
                 ? chunk.getBlockData().listKeys(0, KEY_PREFIX)
                 : resource.listCustomKeys(KEY_PREFIX);
@@ -89,7 +100,7 @@ record UndoPauses(WorkingSet workingSet) {
             return;
         }
         if (hasEnded(pause)) {
-            resumeResource(resource);
+            removeEntries(resource);
             return;
         }
         Location location = Location.of(resource.getId(), mutation);
@@ -133,8 +144,17 @@ record UndoPauses(WorkingSet workingSet) {
         return pause.length > 0 && ByteBuffer.wrap(pause).getLong() == runId;
     }
 
+    private static boolean isPausedBy(Resource resource, long operationNumber) {
+        byte[] pause = readValue(resource, RUN_KEY);
+        return pause.length > 0 && readOperationNumber(pause) == operationNumber;
+    }
+
+    private static long readOperationNumber(byte[] pause) {
+        return ByteBuffer.wrap(pause).getLong(Long.BYTES);
+    }
+
     private boolean hasEnded(byte[] pause) {
-        return ByteBuffer.wrap(pause).getLong(Long.BYTES) <= workingSet.environment.getWallClockMillis();
+        return workingSet.environment.hasUndoOperationEnded(readOperationNumber(pause));
     }
 
     private static byte[] readValue(Resource resource, String key) {

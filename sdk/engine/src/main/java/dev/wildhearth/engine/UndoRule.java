@@ -2,10 +2,12 @@ package dev.wildhearth.engine;
 
 import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.PassResults;
 import dev.wildhearth.world.undo.Reversal;
+import dev.wildhearth.world.undo.UndoOperation;
 import dev.wildhearth.world.undo.UndoStep;
 import java.util.ArrayList;
 
@@ -25,12 +27,12 @@ record UndoRule(UndoStep step) {
 
     void applyStep(WorkingSet workingSet) {
         Resource journal = workingSet.getResourceWithCustomData(JournalEntry.RESOURCE_ID);
-        if (JournalEntry.readFrom(journal).stepNumber() != step.stepNumber() - 1) {
+        JournalEntry previousEntry = JournalEntry.readFrom(journal);
+        if (previousEntry.stepNumber() != step.stepNumber() - 1) {
             return;
         }
         var pauses = new UndoPauses(workingSet);
-        step.pausedIds().forEach(id -> pauses.pauseResource(workingSet.getResource(id, false), step.runId()));
-        step.resumedIds().forEach(id -> pauses.resumeResource(workingSet.getResource(id, false)));
+        UndoOperation operation = updatePauses(workingSet, previousEntry.operation());
         var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
         for (EditEffect plannedEffect : step.effects()) {
@@ -39,6 +41,23 @@ record UndoRule(UndoStep step) {
             results.addResult(effect, reversal);
             reversals.add(reversal);
         }
-        workingSet.applyMutation(journal, new JournalEntry(step.runId(), step.stepNumber(), reversals).toMutation());
+        workingSet.applyMutation(
+                journal, new JournalEntry(step.runId(), step.stepNumber(), reversals, operation).toMutation());
+    }
+
+    private UndoOperation updatePauses(WorkingSet workingSet, UndoOperation operation) {
+        var pauses = new UndoPauses(workingSet);
+        long addedCount = 0;
+        for (ResourceId id : step.pausedIds()) {
+            if (pauses.pauseResource(workingSet.getResource(id, false), step.runId(), operation.getCurrentNumber())) {
+                addedCount++;
+            }
+        }
+        for (ResourceId id : step.resumedIds()) {
+            if (pauses.resumeResource(workingSet.getResource(id, false), operation.getCurrentNumber())) {
+                addedCount--;
+            }
+        }
+        return step.abortsOperation() ? operation.endOperation() : operation.addPauses(addedCount);
     }
 }

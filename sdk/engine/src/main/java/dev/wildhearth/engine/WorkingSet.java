@@ -13,6 +13,7 @@ import dev.wildhearth.world.Mutation.SetSlot;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -147,7 +148,8 @@ final class WorkingSet {
             ledger.addItems(after.stack());
             ledger.subtractItems(before.stack());
         }
-        if (resource.getContentBytes() > Math.max(previousContentBytes, Resource.MAX_CONTENT_BYTES)) {
+        if (resource.getContentBytes() > Math.max(previousContentBytes, Resource.MAX_CONTENT_BYTES)
+                && !UndoKeys.isPauseEntry(mutation)) {
             throw new RejectionException("resource is full: resourceId=" + resource.getId() + " maxContentBytes="
                     + Resource.MAX_CONTENT_BYTES);
         }

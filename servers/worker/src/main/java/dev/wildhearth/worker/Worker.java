@@ -11,10 +11,12 @@ import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.MessagePublisher;
 import dev.wildhearth.worker.context.SuspendedOwners;
+import dev.wildhearth.worker.context.UndoOperationWatch;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
@@ -23,6 +25,7 @@ import dev.wildhearth.worker.machine.MachineScheduler;
 import dev.wildhearth.worker.machine.TickClock;
 import dev.wildhearth.worker.player.GatewayConnection;
 import dev.wildhearth.worker.query.QueryService;
+import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.ResourceId;
@@ -72,6 +75,7 @@ public final class Worker implements Server {
                 clients.placement(),
                 messages,
                 new SuspendedOwners(context.loop(), clients.resourceReader()),
+                new UndoOperationWatch(context.loop(), clients.resourceReader(), context.metrics()),
                 new EditFailures(context.loop(), context.metrics(), this::replaceSession),
                 new WorkerMetrics(context.metrics()));
         rollout = new RolloutFollower(worker, ruleSource);
@@ -119,6 +123,14 @@ public final class Worker implements Server {
                         .toList()
                 : session.pipeline.findProblem(worker.loop().getMonotonicNanos()).stream()
                         .toList();
+    }
+
+    /** Only the owner of the first area reports an unfinished undo, so that the cluster's status has it once. */
+    @Override
+    public List<String> checkWarnings() {
+        Optional<NodeId> reporter = worker.placement().findOwner(AreaId.ofChunk(ResourceId.ofChunk(0, 0)));
+        return worker.undoOperation().checkIdleOperation(reporter.equals(Optional.of(worker.nodeId()))).stream()
+                .toList();
     }
 
     /** Leaves the placement, finishes the admitted requests, and then ends the session, which frees all leases. */
@@ -248,6 +260,7 @@ public final class Worker implements Server {
         public void onSessionOpened(SessionId sessionId) {
             if (!isClosed) {
                 worker.commitStream().startSession(sessionId);
+                worker.undoOperation().discardCopy();
                 session = new WorkerSession(worker, blockUpdates, rollout, sessionId);
                 rollout.followRollout(session);
             }

@@ -49,7 +49,14 @@ final class WorkerSession implements SliceListener {
         leases = scheduler.getLeases();
         pipeline = new CommitPipeline(worker, leases);
         rules = new RuleRunner(
-                worker.engine(), worker.loop(), leases, load, updateTimer, worker.suspendedOwners(), sessionId);
+                worker.engine(),
+                worker.loop(),
+                leases,
+                load,
+                updateTimer,
+                worker.suspendedOwners(),
+                worker.undoOperation(),
+                sessionId);
         router = new EditRouter(worker.nodeId(), worker.loop(), worker.placement(), leases, load);
         lookahead = new ChunkLookahead(worker.world(), leases, router);
         players = new PlayerService(worker, scheduler, pipeline, rules, router, lookahead, largeEdits);

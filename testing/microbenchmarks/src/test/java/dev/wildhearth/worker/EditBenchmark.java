@@ -16,6 +16,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.operations.PrometheusMetrics;
 import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.SuspendedOwners;
+import dev.wildhearth.worker.context.UndoOperationWatch;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
@@ -109,6 +110,7 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 (source, commitPosition, messages) -> {},
                 new SuspendedOwners(loop, cluster),
+                new UndoOperationWatch(loop, cluster, new PrometheusMetrics()),
                 new EditFailures(loop, new PrometheusMetrics(), () -> {
                     throw new IllegalStateException("an edit has failed");
                 }),

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.wildhearth.chunkstore.ChunkStoreSettings;
+import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.commitlog.CommitLogSettings;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -30,9 +31,13 @@ import dev.wildhearth.world.undo.JournalEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undos of a range of which the audit trail lacks a part. */
 class UndoCoverageTest {
@@ -118,6 +123,82 @@ class UndoCoverageTest {
             assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
             assertThat(failure).isInstanceOf(UndoException.class).hasMessageContaining("unavailable store");
         }
+    }
+
+    @Test
+    void revertsNothingIfRecordsAreConfirmedAfterTheScan() {
+        try (var world = new ScriptedWorld(createOutageSettings())) {
+            BlockPosition chest = world.createChest(4, GOLD, 10);
+            BlockPosition targetChest = world.createChest(findXInOtherPartition(world, chest), GOLD, 0);
+            world.withdrawItems(THIEF_ID, chest, GOLD, 10);
+            ClusterNode stoppedStore = runWithUnconfirmedRecords(world, () -> {
+                world.depositItems(THIEF_ID, targetChest, GOLD, 6);
+                world.saveEdit(
+                        ADMIN_ID,
+                        transaction -> transaction.getChunkData(targetChest).setValue("padding", new byte[200_000]));
+            });
+            var scanCount = new AtomicInteger();
+            var undo = new Undo(new UndoClients(
+                    world.cluster.servers.startClientHost(),
+                    world.cluster.servers.getSettings().world(),
+                    result -> {
+                        world.cluster.simulation.waitUntil(result::isDone, Duration.ofMinutes(5));
+                        // The second scan reads the deposit's other delta.
+                        if (result.state() == Future.State.SUCCESS
+                                && result.resultNow() instanceof AuditScan.Coverage
+                                && scanCount.incrementAndGet() == 2) {
+                            stoppedStore.ensureRunning();
+                            world.cluster.servers.waitUntilReplicated();
+                            world.cluster.runMillis(30_000);
+                        }
+                    }));
+
+            Throwable failure = catchThrowable(() -> undo.revertEdits(world.selectPlayer(THIEF_ID), _ -> {}));
+            world.revertThief();
+
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
+            assertThat(failure).isInstanceOf(UndoException.class).hasMessageContaining("confirmed audit records");
+        }
+    }
+
+    /** With a negative step, the time omits a theft. With a positive one, it selects the older withdrawal. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void refusesATimeOnWhichClocksDisagree(int hourCount) {
+        try (var world = new ScriptedWorld(SimulationSettings.DEFAULTS.withWorkerCount(1))) {
+            BlockPosition chest = world.createChest(4, GOLD, 10);
+            withdrawWithClockError(world, chest, Math.max(0, hourCount));
+            world.grantItems(OWNER_ID, GOLD, 1);
+            world.cluster.runMillis(10_000);
+            world.startSelection();
+            long startMillis = world.cluster.servers.getClockMillis();
+            world.cluster.runMillis(10_000);
+            world.withdrawItems(THIEF_ID, chest, GOLD, 1);
+            withdrawWithClockError(world, chest, Math.min(0, hourCount));
+            long lastPosition = world.fetchLogPosition();
+            world.withdrawItems(THIEF_ID, chest, GOLD, 1);
+
+            assertThat(catchThrowable(() -> world.operator.revertEdits(
+                            UndoSelection.ofPlayers(List.of(THIEF_ID)).withTimeRange(startMillis, Long.MAX_VALUE))))
+                    .isInstanceOf(UndoException.class)
+                    .hasMessageContaining("clocks disagree");
+
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(6);
+            world.operator.revertEdits(world.selectPlayer(THIEF_ID).withLastPosition(lastPosition));
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(8);
+        }
+    }
+
+    private static void withdrawWithClockError(ScriptedWorld world, BlockPosition chest, int hourCount) {
+        var clock = world.cluster
+                .servers
+                .getNodes(Role.WORKER)
+                .getFirst()
+                .getMachine()
+                .getClock();
+        clock.stepWallClock(Duration.ofHours(hourCount));
+        world.withdrawItems(THIEF_ID, chest, GOLD, 1);
+        clock.stepWallClock(Duration.ofHours(-hourCount));
     }
 
     @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.EscrowPlugin;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.RunEvidence;
@@ -13,7 +15,6 @@ import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.FaultSchedule;
 import dev.wildhearth.simulator.workload.Workload;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
@@ -42,23 +43,28 @@ class UndoFaultTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void revertingEveryEditThroughFaultsAndInterruptionsYieldsTheNewWorld(long seed) {
-        runUndos(seed, false);
+        runUndos(seed, false, false);
     }
 
     /** Machines that keep running make the order of reversal arbitrary, so only the invariants are promised. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void revertingStepsOfRunningMachinesConservesItems(long seed) {
-        runUndos(seed, true);
+        runUndos(seed, true, false);
     }
 
     @Test
-    @KnownBug(id = "undo-34", failure = "Expecting empty but was: \\[ConflictTotal")
     void revertsEveryEditAfterManyInterruptions() {
-        runUndos(22, false);
+        runUndos(22, false, false);
     }
 
-    private static void runUndos(long seed, boolean startsWithNewestEdits) {
+    @ParameterizedTest
+    @MethodSource("listClockSeeds")
+    void revertsEveryEditWhileAllWallClocksStep(long seed) {
+        runUndos(seed, false, true);
+    }
+
+    private static void runUndos(long seed, boolean startsWithNewestEdits, boolean stepsClocks) {
         var simulation = new Simulation(seed);
         var cluster = new SimulatedCluster(simulation, SimulationSettings.DEFAULTS, ServerAssembly::new);
         try (var evidence = new RunEvidence(cluster)) {
@@ -80,7 +86,7 @@ class UndoFaultTest {
             for (int runCount = 1; runCount <= MAX_FAULTY_RUN_COUNT; runCount++) {
                 long startMillis = startsWithNewestEdits ? endMillis - runCount * 1200L : 0;
                 runInterruptibleUndo(
-                        operator, selection.withTimeRange(startMillis, Long.MAX_VALUE), cluster.getChoices());
+                        operator, selection.withTimeRange(startMillis, Long.MAX_VALUE), cluster, stepsClocks);
                 if (!startsWithNewestEdits) {
                     simulation.runFor(cluster.getChoices().drawDuration(100, 1500));
                 }
@@ -104,15 +110,24 @@ class UndoFaultTest {
         }
     }
 
+    static LongStream listClockSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("undo.seedCount", 3));
+    }
+
     static LongStream listSeeds() {
         return LongStream.concat(
                         LongStream.rangeClosed(1, Long.getLong("undo.seedCount", 4)), LongStream.of(19, 32, 64))
                 .distinct();
     }
 
-    private static void runInterruptibleUndo(UndoOperator operator, UndoSelection selection, Choices choices) {
+    private static void runInterruptibleUndo(
+            UndoOperator operator, UndoSelection selection, SimulatedCluster cluster, boolean stepsClocks) {
+        Choices choices = cluster.getChoices();
         try {
             operator.undo.revertEdits(selection, progress -> {
+                if (stepsClocks && (progress.phase() == UndoProgress.Phase.REVERTING || choices.drawEvent(0.02))) {
+                    stepWallClock(cluster);
+                }
                 if (progress.phase() == UndoProgress.Phase.REVERTING && choices.drawEvent(0.3)) {
                     throw new InterruptedUndoException();
                 }
@@ -120,6 +135,17 @@ class UndoFaultTest {
         } catch (InterruptedUndoException | UndoException _) {
             // The next run resumes.
         }
+    }
+
+    /** Steps the clock of any server by up to a day, in either direction. */
+    private static void stepWallClock(SimulatedCluster cluster) {
+        Choices choices = cluster.getChoices();
+        Role role = choices.drawElement(List.of(Role.WORKER, Role.GATEWAY, Role.CHUNKSTORE, Role.LOCK, Role.COMMITLOG));
+        ClusterNode node = choices.drawElement(cluster.getNodes(role));
+        node.getMachine()
+                .getClock()
+                .stepWallClock(choices.drawDuration(100, 86_400_000).multipliedBy(choices.drawEvent(0.5) ? 1 : -1));
+        cluster.getTimeline().addClockStep(node.getId().toString(), cluster.getClockMillis(), cluster.getClockMillis());
     }
 
     private static LongStream streamPlayerIds() {

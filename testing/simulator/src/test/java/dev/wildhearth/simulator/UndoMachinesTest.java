@@ -1,6 +1,7 @@
 package dev.wildhearth.simulator;
 
 import static dev.wildhearth.simulator.ScriptedWorld.GOLD;
+import static dev.wildhearth.simulator.ScriptedWorld.HOLDER_ID;
 import static dev.wildhearth.simulator.ScriptedWorld.OWNER_ID;
 import static dev.wildhearth.simulator.ScriptedWorld.STONE;
 import static dev.wildhearth.simulator.ScriptedWorld.THIEF_ID;
@@ -13,6 +14,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.engine.Quotas;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undos among running machines and block rules, and their effect on quotas. */
@@ -216,16 +220,66 @@ class UndoMachinesTest {
     }
 
     @Test
-    void pauseOfAnAbandonedCommandEnds() {
+    void pauseOfAnAbandonedCommandIsReportedUntilAnAbort() {
+        abandonUndoOfPumpedChest();
+        world.cluster.simulation.runFor(Duration.ofMinutes(11));
+        world.cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::losePower);
+        world.cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::ensureRunning);
+        assertThat(pollWarnings()).singleElement().asString().contains("undo --abort", "paused_resource_count=2");
+        assertThat(world.countItems(otherChest, GOLD)).isZero();
+
+        assertThat(world.operator.undo.abortOperation()).isEqualTo(2);
+
+        assertThat(pollWarnings()).isEmpty();
+        assertThat(world.countItems(otherChest, GOLD)).isPositive();
+    }
+
+    @Test
+    void pauseEndsByARerunAndNotByAnotherUndo() {
+        BlockPosition distantChest = world.createChest(100, GOLD, 1);
+        world.withdrawItems(HOLDER_ID, distantChest, GOLD, 1);
+        abandonUndoOfPumpedChest();
+
+        assertThat(world.operator.revertEdits(world.selectPlayer(HOLDER_ID)).pausedResourceCount())
+                .isEqualTo(2);
+        world.cluster.runMillis(3000);
+        assertThat(world.countItems(otherChest, GOLD)).isZero();
+
+        assertThat(world.revertThief().pausedResourceCount()).isZero();
+        assertThat(pollWarnings()).isEmpty();
+        assertThat(world.countItems(otherChest, GOLD)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, -1", "1, 1", "1, -1"})
+    void pauseHoldsAfterAWorkersClockSteps(int workerIndex, int hourCount) {
+        world.operator.undo.abortOperation();
+        List<ClusterNode> workers = world.cluster.servers.getNodes(Role.WORKER);
+        workers.get(workerIndex).getMachine().getClock().stepWallClock(Duration.ofHours(hourCount));
+        abandonUndoOfPumpedChest();
+
+        workers.get(workerIndex).getMachine().getClock().stepWallClock(Duration.ofHours(1));
+
+        world.cluster.runMillis(10_000);
+        assertThat(world.countItems(otherChest, GOLD)).isZero();
+    }
+
+    private void abandonUndoOfPumpedChest() {
         world.withdrawItems(THIEF_ID, chest, GOLD, 250);
         world.saveEdit(OWNER_ID, transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest)));
-
         interruptAfterFirstStep(world.selectPlayer(THIEF_ID));
+    }
 
-        world.cluster.runMillis(5000);
-        assertThat(world.countItems(otherChest, GOLD)).isZero();
-        world.cluster.simulation.runFor(Duration.ofMinutes(10));
-        assertThat(world.countItems(otherChest, GOLD)).isPositive();
+    /** Asks the workers once a second for a minute, as their status reporters do, and returns the last answers. */
+    private List<String> pollWarnings() {
+        List<String> warnings = List.of();
+        for (int count = 0; count < 60; count++) {
+            world.cluster.runMillis(1000);
+            warnings = world.cluster.servers.getNodes(Role.WORKER).stream()
+                    .flatMap(worker -> worker.checkWarnings().stream())
+                    .toList();
+        }
+        return warnings;
     }
 
     @Test

@@ -1,7 +1,5 @@
 package dev.wildhearth.cli.undo;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.cli.inspect.Arguments;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.undo.UndoSelection;
@@ -39,7 +37,6 @@ public final class UndoCommand implements Callable<Integer> {
 
     @Option(
             names = "--since",
-            required = true,
             paramLabel = "TIME",
             converter = Arguments.Time.class,
             description = "The inclusive start: a time such as 2027-01-31T18:00:00Z, or an age such as 2h.")
@@ -53,6 +50,23 @@ public final class UndoCommand implements Callable<Integer> {
     private @Nullable Instant endTime;
 
     @Option(
+            names = "--since-position",
+            paramLabel = "POSITION",
+            description = "Instead of --since: selects edits after this log position.")
+    private @Nullable Long afterPosition;
+
+    @Option(
+            names = "--until-position",
+            paramLabel = "POSITION",
+            description = "Selects edits up to and including this log position.")
+    private @Nullable Long lastPosition;
+
+    @Option(
+            names = "--abort",
+            description = "Ends the pauses of an interrupted undo or restore, and reverts nothing more.")
+    private boolean abortsOperation;
+
+    @Option(
             names = "--no-follow",
             description = "Only reports items that others have moved since, instead of taking them back.")
     private boolean leavesMovedItems;
@@ -62,11 +76,20 @@ public final class UndoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        return options.runUndo(() -> UndoSelection.ofAuthors(playerIds, ruleIds)
+        return abortsOperation ? options.abortOperation() : options.runUndo(this::createSelection);
+    }
+
+    private UndoSelection createSelection() {
+        if (startTime == null && afterPosition == null) {
+            throw new IllegalArgumentException("an undo needs --since or --since-position");
+        }
+        UndoSelection selection = UndoSelection.ofAuthors(playerIds, ruleIds)
                 .withArea(area)
                 .withFollowsItems(!leavesMovedItems)
+                .withAfterPosition(afterPosition == null ? 0 : afterPosition)
                 .withTimeRange(
-                        requireNonNull(startTime).toEpochMilli(),
-                        endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli()));
+                        startTime == null ? Long.MIN_VALUE : startTime.toEpochMilli(),
+                        endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli());
+        return lastPosition == null ? selection : selection.withLastPosition(lastPosition);
     }
 }

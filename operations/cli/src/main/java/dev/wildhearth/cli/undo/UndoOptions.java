@@ -27,6 +27,8 @@ import picocli.CommandLine.Option;
 
 /** The options, progress and report that {@code undo} and {@code world restore} share. */
 final class UndoOptions {
+    record AbortReport(long resumedResourceCount) {}
+
     private static final int MAX_PRINTED_LINES = 50;
 
     @Mixin
@@ -64,7 +66,7 @@ final class UndoOptions {
         }
         Consumer<UndoProgress> onProgress = progress -> printer.printIfDue(describeProgress(progress));
         try (Cluster cluster = directoryOption.openCluster()) {
-            var undo = new Undo(UndoClients.open(cluster.getAdminContext(), cluster.getWorldSettings()));
+            Undo undo = createUndo(cluster);
             UndoReport report =
                     appliesChanges ? undo.revertEdits(selection, onProgress) : undo.previewEdits(selection, onProgress);
             if (format.printsJson) {
@@ -74,6 +76,31 @@ final class UndoOptions {
             }
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    int abortOperation() throws IOException {
+        CommandLine commandLine = requireNonNull(command).commandLine();
+        for (CommandLine.Model.OptionSpec option : commandLine.getParseResult().matchedOptions()) {
+            if (!List.of("--abort", "--dir", "--json").contains(option.longestName())) {
+                throw new CommandLine.ParameterException(
+                        commandLine, "--abort ends all pauses, and takes no selection: option=" + option.longestName());
+            }
+        }
+        try (Cluster cluster = directoryOption.openCluster()) {
+            var report = new AbortReport(createUndo(cluster).abortOperation());
+            directoryOption
+                    .getOutput()
+                    .println(
+                            format.printsJson
+                                    ? format.formatReport(report)
+                                    : "No undo pauses machines now: resumed_resource_count="
+                                            + report.resumedResourceCount());
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private static Undo createUndo(Cluster cluster) {
+        return new Undo(UndoClients.open(cluster.getAdminContext(), cluster.getWorldSettings()));
     }
 
     private static String describeProgress(UndoProgress progress) {
@@ -112,6 +139,11 @@ final class UndoOptions {
                 "Machines stopped until they are set up again", report.stoppedMachines(), output, Function.identity());
         if (report.trimmedUntil() != null) {
             output.printf("Incomplete: the audit trail may lack relevant edits up to %s.%n", report.trimmedUntil());
+        }
+        if (report.pausedResourceCount() > 0) {
+            output.printf(
+                    "An unfinished undo pauses machines; run it again, or run `undo --abort`: paused_resource_count=%d%n",
+                    report.pausedResourceCount());
         }
         if (report.isPreview()) {
             output.println("This is a preview, and nothing has changed. Add --apply to make these changes.");

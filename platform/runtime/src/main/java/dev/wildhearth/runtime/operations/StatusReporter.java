@@ -55,6 +55,7 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
 
     private List<String> listWarnings() {
         var warnings = new ArrayList<>(files.getWarnings());
+        warnings.addAll(server.checkWarnings());
         context.slowNodes()
                 .findVerdict(context.nodeId())
                 .ifPresent(verdict -> warnings.add("is slow, so work avoids it: " + verdict.formatEvidence()));

@@ -10,6 +10,9 @@ public final class UndoKeys {
     /** The block data that each step of a player's machine removes at the machine's position. */
     public static final String MACHINE_STEP = PREFIX + "step";
 
+    /** The entries of a pause. Their size is bounded, and a full resource accepts them. */
+    public static final String PAUSE_PREFIX = PREFIX + "pause/v1/";
+
     /** Followed by a player id. The block data that stops that player's machine. */
     public static final String MACHINE_STOP_PREFIX = PREFIX + "stop/v1/";
 
@@ -17,6 +20,14 @@ public final class UndoKeys {
     public static final String MACHINE_CHARGE_PREFIX = "wildhearth/quota/machine/";
 
     private UndoKeys() {}
+
+    public static boolean isPauseEntry(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.SetBlockData set -> set.key().startsWith(PAUSE_PREFIX);
+            case Mutation.SetCustomData set -> set.key().startsWith(PAUSE_PREFIX);
+            default -> false;
+        };
+    }
 
     public static boolean isMachineStop(Mutation mutation) {
         return mutation instanceof Mutation.SetBlockData set && set.key().startsWith(MACHINE_STOP_PREFIX);

@@ -1,7 +1,6 @@
 package dev.wildhearth.world.undo;
 
 import dev.wildhearth.world.ResourceId;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -10,17 +9,25 @@ import java.util.stream.Stream;
  *
  * @param runId random for each undo command
  * @param stepNumber the step runs only if the journal has the preceding number
- * @param pausedIds the resources that no machine or block rule may change for {@link #PAUSE_DURATION}
+ * @param pausedIds the resources that no machine or block rule may change until their pause or its {@link UndoOperation} ends
  * @param resumedIds the resources whose pause ends
+ * @param abortsOperation whether all pauses end
  */
 public record UndoStep(
         long runId,
         long stepNumber,
         List<EditEffect> effects,
         List<ResourceId> pausedIds,
-        List<ResourceId> resumedIds) {
-    /** A running command renews its pauses, so this is how long they outlast an interrupted one. */
-    public static final Duration PAUSE_DURATION = Duration.ofMinutes(10);
+        List<ResourceId> resumedIds,
+        boolean abortsOperation) {
+    public UndoStep(
+            long runId,
+            long stepNumber,
+            List<EditEffect> effects,
+            List<ResourceId> pausedIds,
+            List<ResourceId> resumedIds) {
+        this(runId, stepNumber, effects, pausedIds, resumedIds, false);
+    }
 
     /** Returns the chunk whose worker should run the step. */
     public ResourceId selectAnchorChunk() {

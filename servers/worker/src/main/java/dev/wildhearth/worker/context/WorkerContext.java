@@ -22,5 +22,6 @@ public record WorkerContext(
         PlacementView placement,
         MessageSink messages,
         SuspendedOwners suspendedOwners,
+        UndoOperationWatch undoOperation,
         EditFailures failures,
         WorkerMetrics metrics) {}

@@ -9,6 +9,7 @@ import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.worker.context.SuspendedOwners;
+import dev.wildhearth.worker.context.UndoOperationWatch;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.worker.routing.LoadTracker;
 import dev.wildhearth.world.Resource;
@@ -30,6 +31,7 @@ public final class RuleRunner implements Environment {
     private final LoadTracker load;
     private final BlockUpdateTimer updateTimer;
     private final SuspendedOwners suspendedOwners;
+    private final UndoOperationWatch undoOperation;
     private final SessionId sessionId;
 
     /** The results of runs that have damaged a copy. Each is returned once that resource is loaded again. */
@@ -45,8 +47,10 @@ public final class RuleRunner implements Environment {
             LoadTracker load,
             BlockUpdateTimer updateTimer,
             SuspendedOwners suspendedOwners,
+            UndoOperationWatch undoOperation,
             SessionId sessionId) {
         this.suspendedOwners = suspendedOwners;
+        this.undoOperation = undoOperation;
         this.updateTimer = updateTimer;
         this.engine = engine;
         this.loop = loop;
@@ -124,6 +128,11 @@ public final class RuleRunner implements Environment {
     @Override
     public void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {
         updateTimer.onBlockUpdateScheduled(chunkId, dueTick);
+    }
+
+    @Override
+    public boolean hasUndoOperationEnded(long operationNumber) {
+        return undoOperation.hasEnded(operationNumber);
     }
 
     @Override

@@ -53,6 +53,10 @@ public final class ClusterNode {
         return server == null ? List.of() : server.getProblems();
     }
 
+    public List<String> checkWarnings() {
+        return server == null ? List.of() : server.checkWarnings();
+    }
+
     public boolean isLeader() {
         return server != null && server.isLeader();
     }

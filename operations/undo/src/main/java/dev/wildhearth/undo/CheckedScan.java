@@ -1,0 +1,111 @@
+package dev.wildhearth.undo;
+
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.AuditScan;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.EditId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A scan of the audit trail that can tell whether its omissions are permanent. After a temporary one, an undo would revert
+ * older edits before the omitted ones, which a later undo cannot correct.
+ */
+final class CheckedScan {
+    private record DeltaId(long position, ResourceId resourceId, long version) {
+        DeltaId(long position, ResourceDelta delta) {
+            this(position, delta.resourceId(), delta.version());
+        }
+    }
+
+    private final UndoClients clients;
+    private final AuditQuery query;
+    private final Set<DeltaId> deltaIds = new HashSet<>();
+    private final AuditScan.Coverage coverage;
+
+    /** Runs the scan. See {@link UndoClients#scanAuditTrail}. */
+    CheckedScan(
+            UndoClients clients,
+            AuditQuery query,
+            UndoProgress.Phase phase,
+            Consumer<UndoProgress> onProgress,
+            BiConsumer<EditId, ResourceDelta> consumer) {
+        this.clients = clients;
+        this.query = query;
+        coverage = clients.scanAuditTrail(query, phase, onProgress, (editId, delta) -> {
+            deltaIds.add(new DeltaId(editId.position(), delta));
+            consumer.accept(editId, delta);
+        });
+    }
+
+    AuditScan.Coverage getCoverage() {
+        return coverage;
+    }
+
+    /** Fails if the scan has omitted records from {@code startPosition} that another scan may return. */
+    void requirePermanentOmissions(long startPosition) {
+        List<Integer> partitions = coverage.missingPositions().entrySet().stream()
+                .filter(entry -> entry.getValue() >= startPosition)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (partitions.isEmpty()) {
+            return;
+        }
+        AuditQuery range = query.withPositions(startPosition - 1, query.endPosition());
+        int index = clients.queryPartitions(partitions, partition -> checkUnconfirmedRecords(partition, range))
+                .indexOf(true);
+        if (index >= 0) {
+            throw new UndoException("only an unavailable store can confirm audit records that the undo needs; check"
+                    + " `cluster status`, and run the command again once it has returned: partition="
+                    + partitions.get(index));
+        }
+        // A store that answers now may have returned after the scan.
+        var hasNewDelta = new AtomicBoolean();
+        Map<Integer, Long> missingPositions = clients.scanAuditTrail(
+                        range, UndoProgress.Phase.SEARCHING, _ -> {}, (editId, delta) -> {
+                            if (!deltaIds.contains(new DeltaId(editId.position(), delta))) {
+                                hasNewDelta.set(true);
+                            }
+                        })
+                .missingPositions();
+        if (hasNewDelta.get() || partitions.stream().anyMatch(partition -> !missingPositions.containsKey(partition))) {
+            throw new UndoException(
+                    "a store has confirmed audit records since the undo read them; run the command again");
+        }
+    }
+
+    /**
+     * Completes with whether a copy does not answer, and may confirm an omission: either no other copy has deleted the last
+     * omitted record, or one still has an omitted delta of {@code range}.
+     */
+    private CompletableFuture<Boolean> checkUnconfirmedRecords(int partition, AuditQuery range) {
+        long missingPosition = coverage.missingPositions().getOrDefault(partition, 0L);
+        var hasOmittedDelta = new AtomicBoolean();
+        var isDeleted = new AtomicBoolean();
+        CompletableFuture<?>[] reads = clients.listServingStores(partition).stream()
+                .map(store -> clients.getStores()
+                        .readAuditTrail(
+                                store,
+                                partition,
+                                range,
+                                record -> hasOmittedDelta.compareAndSet(false, isOmitted(record)))
+                        .thenAccept(
+                                trimmedPosition -> isDeleted.compareAndSet(false, trimmedPosition >= missingPosition)))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(reads)
+                .handle((_, failure) -> failure != null && (hasOmittedDelta.get() || !isDeleted.get()));
+    }
+
+    private boolean isOmitted(AuditRecord record) {
+        return record.decodeDeltas().stream()
+                .anyMatch(delta -> !deltaIds.contains(new DeltaId(record.position(), delta)));
+    }
+}
