@@ -7,14 +7,14 @@ import java.util.random.RandomGenerator;
 public final class SimulatedClock {
     private static final long INITIAL_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
 
-    private final Scheduler scheduler;
+    private final SimulatedCpu cpu;
     private long trueOriginNanos;
     private long localOriginNanos;
     private double rate = 1;
     private long wallClockOffsetMillis;
 
-    SimulatedClock(Scheduler scheduler, RandomGenerator random) {
-        this.scheduler = scheduler;
+    SimulatedClock(SimulatedCpu cpu, RandomGenerator random) {
+        this.cpu = cpu;
         localOriginNanos = random.nextLong(1, 1L << 50);
         wallClockOffsetMillis = INITIAL_WALL_CLOCK_MILLIS - localOriginNanos / 1_000_000;
     }
@@ -25,7 +25,7 @@ public final class SimulatedClock {
             throw new IllegalArgumentException("rate must be positive: rate=" + newRate);
         }
         localOriginNanos = getMonotonicNanos();
-        trueOriginNanos = scheduler.getNowNanos();
+        trueOriginNanos = cpu.getNowNanos();
         rate = newRate;
     }
 
@@ -34,7 +34,7 @@ public final class SimulatedClock {
     }
 
     long getMonotonicNanos() {
-        return localOriginNanos + (long) ((scheduler.getNowNanos() - trueOriginNanos) * rate);
+        return localOriginNanos + (long) ((cpu.getNowNanos() - trueOriginNanos) * rate);
     }
 
     long getWallClockMillis() {
@@ -43,6 +43,6 @@ public final class SimulatedClock {
 
     /** Returns the true time that remains until the monotonic clock reaches {@code deadlineNanos}. */
     long computeTrueDelayNanos(long deadlineNanos) {
-        return (long) Math.ceil((deadlineNanos - getMonotonicNanos()) / rate);
+        return cpu.getRemainingNanos() + (long) Math.ceil((deadlineNanos - getMonotonicNanos()) / rate);
     }
 }

@@ -72,6 +72,7 @@ final class SimulatedConnection<S, M> implements Connection<S> {
             reset();
             return;
         }
+        getCpu().chargeMessage(bytes.length);
         transmitMessage(bytes);
         if (message instanceof Idempotent && network.drawDuplication()) {
             transmitMessage(bytes);
@@ -177,6 +178,10 @@ final class SimulatedConnection<S, M> implements Connection<S> {
         }
     }
 
+    private SimulatedCpu getCpu() {
+        return process.getLoop().getCpu();
+    }
+
     private void transmitMessage(byte[] bytes) {
         queuedBytes += bytes.length;
         isWritable &= queuedBytes <= TransportLimits.HIGH_WATERMARK_BYTES;
@@ -190,14 +195,13 @@ final class SimulatedConnection<S, M> implements Connection<S> {
     private void receivePacket(byte @Nullable [] bytes) {
         if (!isClosed && !isInputEnded) {
             isInputEnded = bytes == null;
-            long firstByteNanos = network.getNowNanos()
-                    + network.drawDelayNanos()
-                    + network.getIngressDelayNanos(process.getNodeId());
+            long sendNanos =
+                    remote == null ? network.getNowNanos() : remote.getCpu().getNowNanos();
+            long firstByteNanos =
+                    sendNanos + network.drawDelayNanos() + network.getIngressDelayNanos(process.getNodeId());
             inboundPackets.add(new Packet(
                     firstByteNanos,
-                    firstByteNanos
-                            + network.getUplink(peer)
-                                    .transmitBytes(bytes == null ? 0 : bytes.length, network.getNowNanos()),
+                    firstByteNanos + network.getUplink(peer).transmitBytes(bytes == null ? 0 : bytes.length, sendNanos),
                     bytes));
             scheduleDelivery();
         }
@@ -217,6 +221,7 @@ final class SimulatedConnection<S, M> implements Connection<S> {
         }
         silentPeriodCount = 0;
         network.recordDelivery(bytes);
+        getCpu().chargeMessage(bytes.length);
         requireNonNull(remote).releaseQueuedBytes(bytes.length);
         requireNonNull(handler).onMessage(receiveCodec.decode(bytes));
     }

@@ -4,11 +4,14 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The event loop of one process. Callbacks take no virtual time. */
+/** The event loop of one process. While its CPU is busy, events wait in the order of their due times. */
 final class SimulatedEventLoop implements EventLoop {
     /** After a pause, each source keeps its own order, but timers and input race. */
     private enum Source {
@@ -19,25 +22,36 @@ final class SimulatedEventLoop implements EventLoop {
 
     private record DeferredEvent(Source source, Runnable task) {}
 
+    private record WaitingEvent(long dueNanos, long sequence, Source source, Runnable task) {}
+
     private static final long MAX_RESUME_DELAY_NANOS = 200_000;
     private static final long MIN_RECHECK_NANOS = 20_000_000;
 
     private final Scheduler scheduler;
     private final SimulatedNode node;
+    private final SimulatedCpu cpu;
     private final RandomGenerator random;
+
+    /** While it has events, a call of {@link #runWaitingEvent} is scheduled. */
+    private final Queue<WaitingEvent> waitingEvents = new PriorityQueue<>(
+            Comparator.comparingLong(WaitingEvent::dueNanos).thenComparingLong(WaitingEvent::sequence));
+
     private final List<DeferredEvent> deferredEvents = new ArrayList<>();
     private final List<SimulatedExecutor> executors = new ArrayList<>();
+    private long nextSequence;
     private boolean isPaused;
     private boolean isTerminated;
 
     SimulatedEventLoop(Scheduler scheduler, SimulatedNode node, RandomGenerator random) {
         this.scheduler = scheduler;
         this.node = node;
+        cpu = node.getCpu();
         this.random = random;
     }
 
     @Override
     public long getMonotonicNanos() {
+        cpu.chargeClockRead();
         return node.getClock().getMonotonicNanos();
     }
 
@@ -48,7 +62,7 @@ final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public void execute(Runnable task) {
-        enqueueEvent(Source.TASK, 0, task);
+        enqueueEvent(Source.TASK, cpu.getRemainingNanos(), task);
     }
 
     @Override
@@ -71,9 +85,13 @@ final class SimulatedEventLoop implements EventLoop {
         return executor;
     }
 
-    /** Schedules a network or disk event after {@code trueDelayNanos}. */
+    /** Schedules a network or disk event after {@code trueDelayNanos}, which is negative if it is already due. */
     void scheduleInput(long trueDelayNanos, Runnable task) {
         enqueueEvent(Source.INPUT, trueDelayNanos, task);
+    }
+
+    SimulatedCpu getCpu() {
+        return cpu;
     }
 
     boolean isPaused() {
@@ -109,7 +127,25 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     private void enqueueEvent(Source source, long trueDelayNanos, Runnable task) {
-        scheduler.schedule(trueDelayNanos, () -> runEvent(source, task));
+        long dueNanos = scheduler.getNowNanos() + trueDelayNanos;
+        scheduler.schedule(trueDelayNanos, () -> {
+            if (waitingEvents.isEmpty() && cpu.getRemainingNanos() == 0) {
+                runEvent(source, task);
+                return;
+            }
+            if (waitingEvents.isEmpty()) {
+                scheduler.schedule(cpu.getRemainingNanos(), this::runWaitingEvent);
+            }
+            waitingEvents.add(new WaitingEvent(dueNanos, nextSequence++, source, task));
+        });
+    }
+
+    private void runWaitingEvent() {
+        WaitingEvent event = waitingEvents.remove();
+        runEvent(event.source(), event.task());
+        if (!waitingEvents.isEmpty()) {
+            scheduler.schedule(cpu.getRemainingNanos(), this::runWaitingEvent);
+        }
     }
 
     private void runEvent(Source source, Runnable task) {
@@ -121,7 +157,7 @@ final class SimulatedEventLoop implements EventLoop {
             return;
         }
         try {
-            task.run();
+            cpu.runCallback(task);
         } catch (RuntimeException e) {
             node.handleFailure(e);
         }
@@ -140,9 +176,9 @@ final class SimulatedEventLoop implements EventLoop {
         }
 
         Timer startDelay(long delayNanos) {
-            deadlineNanos = getMonotonicNanos() + delayNanos;
+            deadlineNanos = node.getClock().getMonotonicNanos() + delayNanos;
             // A slow clock may return to its normal rate, so the timer checks it again before the projected time.
-            long recheckNanos = Math.max(delayNanos + 1, MIN_RECHECK_NANOS);
+            long recheckNanos = cpu.getRemainingNanos() + Math.max(delayNanos + 1, MIN_RECHECK_NANOS);
             enqueueEvent(
                     Source.TIMER, Math.min(node.getClock().computeTrueDelayNanos(deadlineNanos), recheckNanos), this);
             return this;
@@ -153,7 +189,7 @@ final class SimulatedEventLoop implements EventLoop {
             if (task == null) {
                 return;
             }
-            long remainingNanos = deadlineNanos - getMonotonicNanos();
+            long remainingNanos = deadlineNanos - node.getClock().getMonotonicNanos();
             if (remainingNanos > 0) {
                 // The clock slowed down after the timer started.
                 startDelay(remainingNanos);

@@ -62,7 +62,7 @@ final class SimulatedExecutor implements BlockingExecutor {
         startedTasks.add(task);
         long elapsedSyncNanos = Math.min(expectedSyncNanos, disk.getSyncDelayNanos());
         loop.scheduleInput(
-                elapsedSyncNanos + random.nextLong(MIN_TASK_NANOS, MAX_TASK_NANOS),
+                loop.getCpu().getRemainingNanos() + elapsedSyncNanos + random.nextLong(MIN_TASK_NANOS, MAX_TASK_NANOS),
                 () -> runTask(task, elapsedSyncNanos));
     }
 

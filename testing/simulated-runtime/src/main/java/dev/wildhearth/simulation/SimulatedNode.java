@@ -8,11 +8,12 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** A machine with a clock and a disk, which runs at most one process at a time. */
+/** A machine with a CPU, a clock and a disk, which runs at most one process at a time. */
 public final class SimulatedNode {
     private final Simulation simulation;
     private final NodeId nodeId;
     private final SplittableRandom random;
+    private final SimulatedCpu cpu;
     private final SimulatedClock clock;
     private final SimulatedDisk disk;
     private final SimulatedMetrics metrics = new SimulatedMetrics();
@@ -25,7 +26,8 @@ public final class SimulatedNode {
         this.simulation = simulation;
         this.nodeId = nodeId;
         this.random = random;
-        clock = new SimulatedClock(simulation.getScheduler(), random);
+        cpu = new SimulatedCpu(simulation.getScheduler());
+        clock = new SimulatedClock(cpu, random);
         disk = new SimulatedDisk(random.split());
     }
 
@@ -76,6 +78,20 @@ public final class SimulatedNode {
     /** Alternately runs and pauses the process, as a starved machine does, until the returned action runs. */
     public Runnable startThrottling(Duration runningTime, Duration stoppedTime) {
         return new Throttle(simulation, this, runningTime, stoppedTime)::end;
+    }
+
+    /** Applies to this and later processes. By default, work takes no time. */
+    public void setCpuCosts(CpuCosts costs) {
+        cpu.setCosts(costs);
+    }
+
+    /** Returns the CPU time of all processes so far. */
+    public long getBusyNanos() {
+        return cpu.getBusyNanos();
+    }
+
+    SimulatedCpu getCpu() {
+        return cpu;
     }
 
     long getPauseCount() {

@@ -5,6 +5,7 @@ import dev.wildhearth.checker.Invariant;
 import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.cluster.store.ComparisonProgress;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.Choices;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -46,6 +48,11 @@ public final class SeedRun {
             "worker_refused_batches_total",
             "worker_redirects_total",
             "worker_retries_total");
+
+    private static final double CPU_COST_PROBABILITY = 0.25;
+
+    /** At 100, even a cluster without players saturates its leaders. */
+    private static final List<Integer> CPU_SLOWDOWNS = List.of(1, 10, 30, 100);
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -82,14 +89,18 @@ public final class SeedRun {
     private void runPhases(RunEvidence evidence) {
         Choices choices = cluster.getChoices();
         simulation.getNetwork().setDelay(Duration.ofNanos(50_000), choices.drawDuration(1, 10));
+        Optional<Integer> cpuSlowdown = drawCpuSlowdown();
+        cpuSlowdown.ifPresent(_ -> setCpuSlowdown(1));
         cluster.startNodes();
         var faults = new FaultSchedule(cluster);
         var workload = new Workload(cluster, evidence.getHistory());
         workload.startPlayers();
         faults.startFaults();
+        cpuSlowdown.ifPresent(this::setCpuSlowdown);
         simulation.runFor(choices.drawDuration(4000, 20_000));
 
         faults.stopFaults();
+        cpuSlowdown.ifPresent(_ -> setCpuSlowdown(1));
         simulation.runFor(choices.drawDuration(10, 2000));
         workload.stopPlayers();
         cluster.waitUntilServing();
@@ -99,6 +110,22 @@ public final class SeedRun {
         cluster.waitUntilReplicated();
         checkCopies(faults.hasDamagedRows());
         checkVerdict(evidence.verifyRun(), faults.getUndecidableInvariants());
+    }
+
+    /** Returns how much slower the CPUs are during the faults, or nothing if work takes no time in this seed. */
+    private Optional<Integer> drawCpuSlowdown() {
+        // A separate source leaves the other seeds' runs independent of this draw.
+        var choices = new Choices(new SplittableRandom(~simulation.getSeed()));
+        if (!choices.drawEvent(CPU_COST_PROBABILITY)) {
+            return Optional.empty();
+        }
+        cluster.getTrace().addCount("seeds_with_cpu_costs", 1);
+        return Optional.of(choices.drawElement(CPU_SLOWDOWNS));
+    }
+
+    private void setCpuSlowdown(int factor) {
+        cluster.getTrace().logEvent(() -> "CPU costs change: slowdown=" + factor);
+        cluster.setCpuCosts(CpuCosts.MEASURED.scale(factor));
     }
 
     /** Stores repair a copy that differs, so without damaged rows any difference is a defect that would stay unseen. */

@@ -38,6 +38,7 @@ class SeedRunTest {
                         .as("wildhearth simulate --replay %d", result.seed())
                         .isEmpty());
         assertThat(results).anyMatch(result -> result.counts().containsKey("moves"));
+        assertThat(results).anyMatch(result -> result.counts().containsKey("seeds_with_cpu_costs"));
         assertThat(EnumSet.range(ActionId.PLACE_BLOCK, ActionId.TRIGGER_EXPLOSION))
                 .allMatch(actionId -> results.stream()
                         .anyMatch(result -> result.counts()

@@ -16,6 +16,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class SimulatedCluster {
     private final Map<NodeId, ClusterNode> nodes = new TreeMap<>();
 
     private final Map<NodeId, String> tracedStates = new HashMap<>();
+    private CpuCosts cpuCosts = CpuCosts.FREE;
     private int clientHostCount;
 
     /** Creates stopped nodes with newly initialized disks. */
@@ -82,8 +84,15 @@ public final class SimulatedCluster {
     public ClusterNode addNode(Role role) {
         var node = new ClusterNode(
                 this, simulation.addNode(new NodeId(role, getCreatedIds(role).size())));
+        node.getMachine().setCpuCosts(cpuCosts);
         nodes.put(node.getId(), node);
         return node;
+    }
+
+    /** Applies to every server, including those that are added later. Clients' work takes no time. */
+    public void setCpuCosts(CpuCosts costs) {
+        cpuCosts = costs;
+        nodes.values().forEach(node -> node.getMachine().setCpuCosts(costs));
     }
 
     /** Starts a machine outside the cluster, for a player or an administrator. */
