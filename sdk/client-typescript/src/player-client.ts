@@ -121,7 +121,7 @@ export class PlayerClient {
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
   private maxSilentTicks = MAX_SILENT_TICKS;
-  /** Set after the loss of a waiting connection, whose gateway keeps its position for a minute. */
+  /** Set after the loss of a waiting connection, whose gateway keeps its position for 10 minutes. */
   private keepsGateway = false;
   /** Lowered after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
   private maxFrameBytes = DEFAULT_FRAME_BYTES;

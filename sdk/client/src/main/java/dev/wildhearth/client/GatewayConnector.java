@@ -304,7 +304,7 @@ final class GatewayConnector {
         replaceAttempt(reason, MIN_RECONNECT_DELAY_MILLIS, false);
     }
 
-    /** A waiting client returns to its gateway, which keeps its position for a minute. */
+    /** A waiting client returns to its gateway, which keeps its position for 10 minutes. */
     private void recoverFromLoss(String reason) {
         replaceAttempt(reason, drawJitterMillis(), attempt != null && attempt.queuePosition > 0);
     }

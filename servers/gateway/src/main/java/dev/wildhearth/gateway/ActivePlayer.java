@@ -138,6 +138,19 @@ final class ActivePlayer implements DeferredFrames.Handler {
         return edits.getLastCompletedNumber();
     }
 
+    /** Until this call, only the nearest chunks are loaded. */
+    void loadWholeView(Runnable onLoaded) {
+        if (viewer == null) {
+            onLoaded.run();
+        } else {
+            viewer.loadWholeView(onLoaded);
+        }
+    }
+
+    void savePositionIfOld() {
+        positionSaver.saveIfOld();
+    }
+
     void applyTeleport(Teleport teleport) {
         if (movement.tryApplyTeleport(teleport)) {
             sendCorrection();

@@ -222,6 +222,7 @@ final class EditWindow {
         private final Preconditions preconditions;
         private final Actor actor;
         private final long arrivalNanos;
+        private final boolean isFirstInProgress = lastAdmitted == lastCompleted + 1;
 
         EditRequest(Edit edit, Preconditions preconditions, Actor actor, ResourceId anchorChunk, long arrivalNanos) {
             super(anchorChunk);
@@ -279,6 +280,9 @@ final class EditWindow {
             sender.startReply(completed.position()).addEditReplies(reply);
             services.metrics().countEdit(reply.getOutcome());
             services.metrics().acknowledgementLatency.recordNanos(elapsedNanos);
+            if (isFirstInProgress) {
+                services.admissionLimit().recordEditLatency(elapsedNanos);
+            }
         }
     }
 }

@@ -4,6 +4,9 @@ import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.gateway.admission.AdmissionLimit;
+import dev.wildhearth.gateway.admission.LoginQueue;
+import dev.wildhearth.gateway.admission.RetrySchedule;
 import dev.wildhearth.gateway.message.MessageService;
 import dev.wildhearth.gateway.presence.PresenceService;
 import dev.wildhearth.gateway.region.GatewayDirectory;
@@ -69,16 +72,26 @@ public final class Gateway implements Server {
         var commitClock = new CommitClock();
         var router = new RequestRouter(
                 context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers);
+        var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos);
+        var players = new PlayerRegistry(loop, settings);
+        var admissionLimit = new AdmissionLimit(
+                settings.maxAdmissionDelay(),
+                load::computeClusterDelayNanos,
+                players::getConnectionCount,
+                context.metrics());
         services = new GatewayServices(
                 loop,
                 settings,
                 world,
                 new Authenticator(loop, world, tokenVerifier),
-                new PlayerRegistry(loop, settings),
+                players,
+                new LoginQueue(context, admissionLimit),
+                admissionLimit,
+                new RetrySchedule(context.random()),
                 directory,
                 new PlayerMover(context, placement, directory, settings.shedLoad()),
                 router,
-                new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos),
+                load,
                 new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
                 new MessageService(context),
@@ -109,8 +122,6 @@ public final class Gateway implements Server {
             session.disconnect(STOPPING);
         } else if (services.router().isIsolated() || storeIsolation.isIsolated()) {
             disconnectForIsolation(session);
-        } else {
-            session.checkCapacity();
         }
         return session;
     }
@@ -128,7 +139,7 @@ public final class Gateway implements Server {
     /** The players stay connected meanwhile, because the cause is usually behind all gateways. */
     @Override
     public int getPlayerCount() {
-        return sessions.size();
+        return sessions.size() - services.logins().getWaitingCount();
     }
 
     @Override

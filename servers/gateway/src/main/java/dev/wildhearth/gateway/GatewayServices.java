@@ -1,5 +1,8 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.gateway.admission.AdmissionLimit;
+import dev.wildhearth.gateway.admission.LoginQueue;
+import dev.wildhearth.gateway.admission.RetrySchedule;
 import dev.wildhearth.gateway.message.MessageService;
 import dev.wildhearth.gateway.presence.PresenceService;
 import dev.wildhearth.gateway.region.GatewayDirectory;
@@ -21,6 +24,9 @@ record GatewayServices(
         WorldSettings world,
         Authenticator authenticator,
         PlayerRegistry players,
+        LoginQueue logins,
+        AdmissionLimit admissionLimit,
+        RetrySchedule retries,
         GatewayDirectory directory,
         PlayerMover mover,
         RequestRouter router,

@@ -12,6 +12,8 @@ import java.time.Duration;
  *
  * @param ioThreadCount threads for the TLS and system calls of player connections
  * @param readInterval how often a busy I/O thread wakes up to read and write; see journal/design/fan-out.md
+ * @param maxAdmissionDelay the queueing delay of the median edit at which new players wait in the login queue; with
+ *     zero, all are admitted at once
  * @param batchInterval minimum time between batches to one worker; an idle gateway adds no delay
  * @param maxEditsPerSecond per player; further edits get the outcome {@code RETRY}
  * @param maxRequestsPerSecond per player, in addition to edits; a client that exceeds it is disconnected
@@ -22,6 +24,7 @@ public record GatewaySettings(
         Duration readInterval,
         RoutingMode routing,
         int maxConnections,
+        Duration maxAdmissionDelay,
         Duration batchInterval,
         Duration loginTimeout,
         Duration idleTimeout,
@@ -37,6 +40,7 @@ public record GatewaySettings(
             Duration.ofMillis(2),
             RoutingMode.PLACEMENT,
             20_000,
+            Duration.ofMillis(40),
             Duration.ofMillis(4),
             Duration.ofSeconds(10),
             Duration.ofSeconds(30),
@@ -52,11 +56,44 @@ public record GatewaySettings(
         Ranges.requireRange("io_thread_count", ioThreadCount, 1, 256);
         Ranges.requireRange("read_interval", readInterval, Duration.ZERO, Duration.ofMillis(20));
         Ranges.requireRange("max_connections", maxConnections, 1, 1_000_000);
+        Ranges.requireRange("max_admission_delay", maxAdmissionDelay, Duration.ZERO, Duration.ofSeconds(10));
         Ranges.requireRange("batch_interval", batchInterval, Duration.ZERO, Duration.ofMillis(50));
         Ranges.requireRange("login_timeout", loginTimeout, Duration.ofSeconds(1), Duration.ofMinutes(10));
         Ranges.requireRange("idle_timeout", idleTimeout, Duration.ofSeconds(1), Duration.ofHours(1));
         Ranges.requireAtLeast("max_edits_per_second", maxEditsPerSecond, 1);
         Ranges.requireAtLeast("max_requests_per_second", maxRequestsPerSecond, 1);
         Ranges.requireRange("max_speed_blocks_per_second", maxSpeedBlocksPerSecond, 1, 100_000);
+    }
+
+    public GatewaySettings withMaxConnections(int count) {
+        return withAdmission(count, maxAdmissionDelay);
+    }
+
+    public GatewaySettings withMaxAdmissionDelay(Duration delay) {
+        return withAdmission(maxConnections, delay);
+    }
+
+    private GatewaySettings withAdmission(int newMaxConnections, Duration newMaxAdmissionDelay) {
+        return new GatewaySettings(
+                ioThreadCount,
+                readInterval,
+                routing,
+                newMaxConnections,
+                newMaxAdmissionDelay,
+                batchInterval,
+                loginTimeout,
+                idleTimeout,
+                maxEditsPerSecond,
+                maxRequestsPerSecond,
+                maxSpeedBlocksPerSecond,
+                shedLoad,
+                redirects,
+                views,
+                presence);
+    }
+
+    /** Returns how many connections beyond {@code maxConnections} are reserved for players who resume. */
+    public static int computeResumeReserve(int maxConnections) {
+        return 16 + maxConnections / 16;
     }
 }

@@ -12,6 +12,7 @@ import dev.wildhearth.gateway.view.PlayerEntry;
 import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Logs one authenticated connection in, and then watches for a later login. The steps are:
  *
  * <ol>
- *   <li>read the player record, and check the player's limits;
+ *   <li>read the player record, and check the player's limits and priority;
  *   <li>have a worker raise the record's epoch by compare-and-set;
  *   <li>wait until the subscribed record has the new epoch. It then holds all that earlier connections ever did.
  * </ol>
@@ -55,6 +56,10 @@ final class LoginAttempt {
     private static final int MAX_BLOCK_POLL_COUNT = 200;
 
     private final GatewayServices services;
+
+    /** Null for a standby. */
+    private final @Nullable LoginAdmission admission;
+
     private final RequestQueue requests;
     private final Consumer<Result> onLoggedIn;
     private final Consumer<RefusalException> onRefused;
@@ -80,10 +85,12 @@ final class LoginAttempt {
     LoginAttempt(
             GatewayServices services,
             Authenticator.Result authentication,
+            @Nullable LoginAdmission admission,
             RequestQueue requests,
             Consumer<Result> onLoggedIn,
             Consumer<RefusalException> onRefused) {
         this.services = services;
+        this.admission = admission;
         this.requests = requests;
         this.onLoggedIn = onLoggedIn;
         this.onRefused = onRefused;
@@ -214,6 +221,9 @@ final class LoginAttempt {
 
     private void requestLogin(PlayerRecord playerRecord) {
         try {
+            if (!requireNonNull(admission).verifyPriority(playerRecord)) {
+                return;
+            }
             if (limits != null) {
                 limits.admitLogin(
                         playerRecord,
@@ -234,8 +244,11 @@ final class LoginAttempt {
 
     private void redirectToHome(BlockPosition start) throws RefusalException {
         if (hello.getAcceptsLoginRedirect() && services.directory().isRedirectable(hello)) {
-            Optional<String> address = services.mover().redirectLogin(identity.playerId(), start);
+            NodeId target =
+                    services.mover().redirectLogin(identity.playerId(), start).orElse(null);
+            Optional<String> address = Optional.ofNullable(target).flatMap(services.directory()::findAddress);
             if (address.isPresent()) {
+                requireNonNull(admission).transferTo(requireNonNull(target));
                 throw RefusalException.createRedirect(address.get());
             }
         }

@@ -44,12 +44,16 @@ final class PlayerRegistry {
     }
 
     /** Connections without a verified token do not count, so they cannot keep players out. */
-    boolean isFull() {
-        return connectionCount >= settings.maxConnections();
+    int getConnectionCount() {
+        return connectionCount;
+    }
+
+    boolean isConnected(long playerId) {
+        return connectedPlayers.containsKey(playerId);
     }
 
     void checkCapacity() throws RefusalException {
-        if (isFull()) {
+        if (connectionCount >= settings.maxConnections()) {
             throw RefusalException.createUnavailable(
                     "the gateway is full: max_connections=" + settings.maxConnections());
         }
@@ -57,7 +61,6 @@ final class PlayerRegistry {
 
     /** Returns the player's limits. Unless this throws, {@link #removeConnection} must follow. */
     PlayerLimits addConnection(long playerId, LoginAttempt connection) throws RefusalException {
-        checkCapacity();
         Registration player = connectedPlayers.get(playerId);
         if (player == null) {
             player = Objects.requireNonNullElseGet(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.config.Durations;
 import java.time.Duration;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of one player connection, from the first frame to the logout, and its limits on input. */
-final class PlayerSession implements ConnectionHandler<byte[]> {
+final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.Session {
     /** Timeouts are counted in checks, so that a pause of this process does not count against clients. */
     static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
 
@@ -43,14 +44,16 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     private int earlyFrameBytes;
     private Authenticator.@Nullable Request authenticationRequest;
     private FrameParser.@Nullable ParsedFrame firstFrame;
+    private @Nullable LoginAdmission admission;
     private @Nullable LoginAttempt login;
     private @Nullable Standby standby;
     private @Nullable ActivePlayer player;
     private @Nullable TokenRenewal tokenRenewal;
     private @Nullable ConnectedPlayer movablePlayer;
+    private boolean expectsHello = true;
     private boolean isClosed;
 
-    /** Time since the connection opened; after the login, since the last frame; after closing, since then. */
+    /** Time since the connection opened or left the login queue; after the login, since the last frame; after closing, since then. */
     private long elapsedMillis;
 
     /** Time for which output has waited and the network has taken none of it. */
@@ -96,17 +99,14 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         if (authenticationRequest != null) {
             authenticationRequest.cancel();
         }
-        if (login != null) {
-            login.close();
+        if (admission != null) {
+            admission.close();
         }
-        closeStandby();
+        cancelLogin();
         if (movablePlayer != null) {
             services.mover().removePlayer(movablePlayer);
         }
         if (player == null) {
-            if (login != null) {
-                services.views().getLoginBacklog().removeLogin();
-            }
             finishSession();
         } else {
             player.logOut(this::finishSession);
@@ -118,7 +118,8 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         return player != null && !isClosed;
     }
 
-    void disconnect(RefusalException refusal) {
+    @Override
+    public void disconnect(RefusalException refusal) {
         disconnect(refusal.toDisconnect());
     }
 
@@ -131,13 +132,39 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         }
     }
 
-    /** Spares a full gateway the verification of the token. */
-    void checkCapacity() {
+    @Override
+    public void startLogin(Authenticator.Result authentication) {
+        firstFrame = authentication.firstFrame();
+        login = new LoginAttempt(services, authentication, admission, requests, this::activatePlayer, this::disconnect);
         try {
-            services.players().checkCapacity();
+            login.start();
         } catch (RefusalException refusal) {
             disconnect(refusal);
         }
+    }
+
+    @Override
+    public void resetLogin() {
+        elapsedMillis = 0;
+        expectsHello = true;
+        earlyFrames.clear();
+        earlyFrameBytes = 0;
+        announcer.sendIfChanged();
+    }
+
+    @Override
+    public void cancelLogin() {
+        if (login != null) {
+            login.close();
+        }
+        login = null;
+        firstFrame = null;
+        closeStandby();
+    }
+
+    @Override
+    public void loadWholeView(Runnable onLoaded) {
+        requireNonNull(player).loadWholeView(onLoaded);
     }
 
     void checkTimeouts() {
@@ -151,6 +178,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         if (player != null && !isClosed) {
             checkActivity(player);
             announcer.sendIfChanged();
+            player.savePositionIfOld();
             requireNonNull(tokenRenewal).checkRevocation();
             tokenRenewal.checkExpiration();
         }
@@ -158,6 +186,8 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
                 isClosed || sender.checkOutputProgress() ? 0 : stalledOutputMillis + CHECK_PERIOD.toMillis();
         if (isClosed && elapsedMillis >= LOGOUT_TIMEOUT_MILLIS) {
             finishSession();
+        } else if (admission != null && admission.isPositionReported() && stalledOutputMillis == 0) {
+            elapsedMillis = 0;
         } else if (player == null && elapsedMillis >= settings.loginTimeout().toMillis()) {
             disconnect(RefusalException.createUnavailable(
                     "the login did not complete: login_timeout=" + Durations.formatDuration(settings.loginTimeout())));
@@ -197,32 +227,40 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             throw RefusalException.createLimitExceeded(
                     "too many frames before the welcome: limit=" + MAX_EARLY_FRAME_COUNT);
         }
-        if (authenticationRequest == null && login == null) {
+        if (admission != null && admission.isPositionReported()) {
+            throw RefusalException.createMalformed("after a queue_position, send nothing until is_ready");
+        }
+        if (expectsHello) {
+            expectsHello = false;
             authenticationRequest = services.authenticator()
-                    .startVerification(connection.getSourceAddress(), message, this::startLogin, this::disconnect);
+                    .startVerification(connection.getSourceAddress(), message, this::handleHello, this::disconnect);
         } else {
             earlyFrames.add(message);
         }
     }
 
-    private void startLogin(Authenticator.Result authentication) {
+    private void handleHello(Authenticator.Result authentication) {
         if (isClosed) {
             return;
         }
         authenticationRequest = null;
-        sender.applyHello(authentication.firstFrame().frame().getHello());
-        announcer.applyHello(authentication.firstFrame().frame().getHello());
-        var attempt = new LoginAttempt(services, authentication, requests, this::activatePlayer, this::disconnect);
+        Hello hello = authentication.firstFrame().frame().getHello();
+        sender.applyHello(hello);
+        announcer.applyHello(hello);
         try {
-            if (authentication.firstFrame().frame().getHello().getIsStandby()) {
-                startStandby(new Standby(services, authentication, attempt));
+            if (admission != null) {
+                admission.handleRepeatedHello(authentication);
+            } else if (hello.getIsStandby()) {
+                var registration =
+                        new LoginAttempt(services, authentication, null, requests, _ -> {}, this::disconnect);
+                startStandby(new Standby(services, authentication, registration));
             } else {
-                firstFrame = authentication.firstFrame();
-                login = attempt;
-                services.views().getLoginBacklog().addLogin();
-                attempt.start();
+                admission = new LoginAdmission(services, sender, authentication, this);
+                admission.start();
             }
-            connection.markAuthenticated();
+            if (!isClosed) {
+                connection.markAuthenticated();
+            }
         } catch (RefusalException refusal) {
             disconnect(refusal);
         }
@@ -233,7 +271,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         if (standby != null || !earlyFrames.isEmpty()) {
             throw RefusalException.createMalformed("after a hello with is_standby, wait for is_ready and then log in");
         }
+        services.players().checkCapacity();
         standby = newStandby;
+        expectsHello = true;
         earlyFrameBytes = 0;
         newStandby.start(() -> sender.startReply().setIsReady(true));
     }
@@ -251,7 +291,6 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         requireNonNull(login).setTeleportListener(activePlayer::applyTeleport);
         player = activePlayer;
         tokenRenewal = new TokenRenewal(services, requireNonNull(login).getIdentity(), sender, this::disconnect);
-        services.views().getLoginBacklog().removeLogin();
         movablePlayer = new ConnectedPlayer(
                 result.movement(), services.directory().isRedirectable(result.hello()), sender, this::disconnect);
         services.mover().addPlayer(movablePlayer);
@@ -260,6 +299,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         }
         elapsedMillis = 0;
         services.metrics().logins.increment();
+        requireNonNull(admission).completeLogin();
         try {
             activePlayer.handleFrame(requireNonNull(firstFrame));
         } catch (RefusalException refusal) {

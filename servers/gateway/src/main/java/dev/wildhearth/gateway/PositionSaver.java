@@ -9,6 +9,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Saves the position of a player who moves without editing, so that a gateway crash sets the player back by little. */
 final class PositionSaver {
@@ -16,6 +17,9 @@ final class PositionSaver {
 
     /** With the movement check, a resuming client repeats the unsaved moves, which blocks that were set since can stop. */
     private static final Duration MAX_UNSAVED_DURATION = Duration.ofSeconds(1);
+
+    /** The time of the last save proves to any gateway that the player is online. See {@link LoginAdmission}. */
+    private static final long MAX_SAVE_INTERVAL_SECONDS = LoginAdmission.RESUME_WINDOW.toSeconds() / 2;
 
     private final EventLoop loop;
     private final Movement movement;
@@ -31,6 +35,7 @@ final class PositionSaver {
     /** {@link Movement#getCheckedPathBlocks} at the last save. */
     private double savedPathBlocks;
 
+    private long lastSaveNanos;
     private boolean isSavePending;
     private boolean isSaveScheduled;
 
@@ -41,6 +46,17 @@ final class PositionSaver {
         this.requests = requests;
         this.epoch = epoch;
         savedPosition = movement.getStartPosition();
+        lastSaveNanos = loop.getMonotonicNanos();
+    }
+
+    /** The interval depends on the player, so that those who logged in together do not save together. */
+    void saveIfOld() {
+        long intervalSeconds =
+                MAX_SAVE_INTERVAL_SECONDS - movement.getActor().playerId() % (MAX_SAVE_INTERVAL_SECONDS / 4);
+        if (loop.getMonotonicNanos() - lastSaveNanos >= TimeUnit.SECONDS.toNanos(intervalSeconds)) {
+            isSavedPositionOld = true;
+            saveIfDistant();
+        }
     }
 
     /** Notes that an edit will save {@code position}. */
@@ -93,6 +109,7 @@ final class PositionSaver {
         SetTravelOrigin origin = movement.createTravelOrigin();
         long teleportNumber = movement.getCompletedTeleportNumber();
         savedPosition = origin.position();
+        lastSaveNanos = loop.getMonotonicNanos();
         savedPathBlocks = movement.getCheckedPathBlocks();
         isSavedPositionOld = false;
         requests.addRequest(new PendingRequest(savedPosition.getChunkId()) {

@@ -12,6 +12,7 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Teleport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -31,6 +32,7 @@ final class FakeWorker {
     boolean isStalled;
 
     int extraCost;
+    Duration replyDelay = Duration.ZERO;
 
     private final FakeLog log;
 
@@ -51,11 +53,16 @@ final class FakeWorker {
                     }
                     return;
                 }
-                connection.send(new EditProtocol.Replies(
+                var replies = new EditProtocol.Replies(
                         message.requests().stream()
                                 .map(FakeWorker.this::runRequest)
                                 .toList(),
-                        BatchAdvice.NONE));
+                        BatchAdvice.NONE);
+                if (replyDelay.isZero()) {
+                    connection.send(replies);
+                } else {
+                    node.getContext().loop().schedule(replyDelay, () -> connection.send(replies));
+                }
             }
 
             @Override

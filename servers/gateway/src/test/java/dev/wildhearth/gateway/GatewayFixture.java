@@ -69,6 +69,10 @@ final class GatewayFixture {
         }
     }
 
+    static NodeId getGatewayId(int gatewayIndex) {
+        return new NodeId(Role.GATEWAY, gatewayIndex);
+    }
+
     static BlockPosition offsetSpawn(int offsetX) {
         return new BlockPosition(SPAWN.x() + offsetX, SPAWN.y(), SPAWN.z());
     }

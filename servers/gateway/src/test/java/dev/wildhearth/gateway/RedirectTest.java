@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.placement.Region;
 import dev.wildhearth.cluster.placement.Shares;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -16,6 +17,7 @@ import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,26 @@ class RedirectTest {
         client.hello.setGatewayAddress("gateway-0");
         assertThat(client.logIn(0).received.getWelcome().getGatewayAddressesList())
                 .containsExactly("gateway-0", "gateway-1");
+    }
+
+    @Test
+    void redirectedLoginDoesNotWaitAgainAtItsTarget() {
+        var crowd = new EditingCrowd(fixture);
+        crowd.addPlayers(220, 0);
+        fixture.runMillis(1000);
+        crowd.latencyModel = _ -> Duration.ofMillis(100);
+        fixture.runMillis(1000);
+        crowd.addPlayers(10, 0);
+        TestClient client = createRedirectableClient("1", 1);
+        client.hello.setAcceptsLoginRedirect(true).addFeatures(Feature.LOGIN_QUEUE);
+        assertThat(client.tryLogIn(1)).isFalse();
+        fixture.runMillis(50);
+
+        client.hello.setGatewayAddress("gateway-0");
+        client.startLogin(0);
+        fixture.runMillis(2000);
+
+        assertThat(client.received.getQueuePosition()).isEqualTo(1);
     }
 
     @ParameterizedTest

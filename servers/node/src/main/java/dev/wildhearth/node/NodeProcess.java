@@ -56,6 +56,7 @@ public final class NodeProcess {
                 newConfig -> ClusterSettings.validateConfig(directory, newConfig),
                 failureHandler);
         HeapCheck.addWarningSource(directory, runtime.getFileMonitor(), nodeId);
+        runtime.getFileMonitor().addWarningSource(OpenFileLimit.readLimit()::listWarnings);
         runtime.getFileMonitor()
                 .startSyncing(() ->
                         directory.listCopiedFiles(node.id(), settings.tokens().getKeySetFiles()));

@@ -2,6 +2,7 @@ package dev.wildhearth.node;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.gateway.websocket.SocketLimits;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
 import dev.wildhearth.launcher.plugin.InitialDeployment;
 import dev.wildhearth.launcher.plugin.PluginReplica;
@@ -76,7 +77,11 @@ record ServerFactory(
     private Server createGateway(ServerAssembly assembly) throws IOException {
         TokenVerifier verifier = new TokenVerifierFactory(directory, fileMonitor)
                 .createVerifier(settings.tokens(), settings.world().instanceId());
-        var gateway = assembly.createGateway(settings.gateway(), verifier);
+        SocketLimits limits = OpenFileLimit.readLimit()
+                .computeSocketLimits(
+                        settings.gateway().maxConnections(),
+                        directory.loadConfig().getAllNodes().size());
+        var gateway = assembly.createGateway(settings.gateway().withMaxConnections(limits.maxConnections()), verifier);
         var tlsContexts = TlsContexts.createForPlayers(directory, context.nodeId(), fileMonitor);
         Supplier<SslContext> sslContexts = tlsContexts.createPlayerContexts();
         InetSocketAddress address =
@@ -86,6 +91,6 @@ record ServerFactory(
                 gateway,
                 address,
                 () -> WebSocketServer.start(
-                        address, sslContexts, context.loop(), settings.gateway(), gateway::acceptPlayer));
+                        address, sslContexts, context.loop(), settings.gateway(), limits, gateway::acceptPlayer));
     }
 }

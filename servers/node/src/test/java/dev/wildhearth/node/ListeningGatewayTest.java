@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.gateway.Gateway;
+import dev.wildhearth.gateway.websocket.SocketLimits;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Role;
@@ -91,6 +92,7 @@ class ListeningGatewayTest {
                 () -> fail("unexpected connection"),
                 context.loop(),
                 SETTINGS.gateway(),
+                SocketLimits.fitDescriptors(1, Integer.MAX_VALUE),
                 gateway::acceptPlayer);
     }
 

@@ -53,6 +53,7 @@ class ClusterRestartTest {
                 defaults.commitLog(),
                 defaults.chunkStore(),
                 defaults.worker(),
-                defaults.gateway());
+                // All logins must be in progress together.
+                defaults.gateway().withMaxAdmissionDelay(Duration.ZERO));
     }
 }

@@ -285,7 +285,7 @@ public final class ReplicaStore {
         }
         writeFailures.increment();
         if (!isFailing()) {
-            LOGGER.warn("Cannot write to the data directory; is the disk full? error={}", failure.toString());
+            LOGGER.warn("Cannot write to the data directory, and will retry: error={}", failure.toString());
         }
     }
 }

@@ -88,7 +88,7 @@ public final class Storage {
     /** Returns why writes do not complete, if they fail or have stalled. */
     public List<String> getProblems() {
         if (writeFailure != null) {
-            return List.of("cannot write to the data directory; is the disk full? cause=" + writeFailure.getMessage());
+            return List.of("cannot write to the data directory: cause=" + writeFailure.getMessage());
         }
         var duration = Duration.ofNanos(loop.getMonotonicNanos() - writeStartNanos);
         return !writes.isEmpty() && duration.compareTo(STALL_TIMEOUT) > 0

@@ -57,7 +57,7 @@ public final class GatewayDirectory {
         }
     }
 
-    Optional<String> findAddress(NodeId gateway) {
+    public Optional<String> findAddress(NodeId gateway) {
         return context.topology().findPlayerAddress(gateway);
     }
 

@@ -131,12 +131,11 @@ public final class PlayerMover {
         });
     }
 
-    /** Returns the address at which a player who is about to log in at {@code position} should do so instead. */
-    public Optional<String> redirectLogin(long playerId, BlockPosition position) {
-        Optional<String> address =
-                selector.findLoginTarget(selector.getSlot(position), playerId).flatMap(directory::findAddress);
-        address.ifPresent(_ -> redirectCounter.increment());
-        return address;
+    /** Returns the gateway at which a player who is about to log in at {@code position} should do so instead. */
+    public Optional<NodeId> redirectLogin(long playerId, BlockPosition position) {
+        Optional<NodeId> target = selector.findLoginTarget(selector.getSlot(position), playerId);
+        target.ifPresent(_ -> redirectCounter.increment());
+        return target;
     }
 
     private void reviewPlayers() {

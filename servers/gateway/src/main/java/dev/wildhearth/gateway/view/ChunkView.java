@@ -180,8 +180,11 @@ final class ChunkView {
         return true;
     }
 
-    /** Synchronizes the nearest missing chunks that are available and fit {@code budget}, and fetches the next ones. */
-    void loadChunks(FrameBuilder frame, SnapshotBudget budget, long nowNanos) {
+    /**
+     * Synchronizes the nearest missing chunks that are available and fit {@code budget}, and fetches the next ones. It
+     * considers only the {@code maxChunkCount} nearest of the view.
+     */
+    void loadChunks(FrameBuilder frame, SnapshotBudget budget, int maxChunkCount, long nowNanos) {
         boolean isBulkLoad = getMissingCount() > BULK_LOAD_ROWS * (2 * view.radius() + 1);
         if (!budget.tryStartBatch(isBulkLoad, nowNanos)) {
             return;
@@ -189,7 +192,9 @@ final class ChunkView {
         List<ChunkSquare.Offset> loadOrder = service.getLoadOrder(view.radius());
         int waitingCount = 0;
         decodedChunkCount = 0;
-        for (int index = 0; index < loadOrder.size() && waitingCount < budget.getPrefetchCount(); index++) {
+        for (int index = 0;
+                index < Math.min(loadOrder.size(), maxChunkCount) && waitingCount < budget.getPrefetchCount();
+                index++) {
             int chunkX = view.centerX() + loadOrder.get(index).x();
             int chunkZ = view.centerZ() + loadOrder.get(index).z();
             if (!view.contains(chunkX, chunkZ)

@@ -37,7 +37,6 @@ public final class ViewService {
     private final ViewMetrics metrics;
     private final SnapshotBudget.Shared snapshotBudget;
     private final LoadScheduler loadScheduler;
-    private final LoginBacklog loginBacklog;
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
 
@@ -58,7 +57,6 @@ public final class ViewService {
         chunkCache = new ChunkCache(context, settings, world, source, viewHistory);
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
-        loginBacklog = new LoginBacklog(context.loop());
         loadScheduler = new LoadScheduler(context.loop());
     }
 
@@ -119,10 +117,6 @@ public final class ViewService {
 
     public ViewHistory getViewHistory() {
         return viewHistory;
-    }
-
-    public LoginBacklog getLoginBacklog() {
-        return loginBacklog;
     }
 
     long getWatermark(ResourceId resourceId) {

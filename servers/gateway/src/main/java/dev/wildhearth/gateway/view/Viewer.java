@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Viewer {
     public static final int MAX_OPEN_CONTAINERS = 256;
 
+    /** The square with a radius of 2. */
+    private static final int NEAR_CHUNK_COUNT = 25;
+
     private final ViewService service;
     private final ChunkView chunks;
     private final ContainerView containers;
@@ -34,11 +37,11 @@ public final class Viewer {
     private final SnapshotBudget budget;
     private final ViewAllowance allowance;
     private final LoadScheduler loadScheduler;
-    private final LoginBacklog loginBacklog;
     private final Runnable flushRequester;
     private final Runnable loadFlushRequester;
     private boolean isLoadScheduled;
-    private long deferralEndNanos;
+    private boolean loadsWholeView;
+    private @Nullable Runnable loadListener;
     private boolean needsPlayerSnapshot = true;
 
     /** The client has yet to learn that its inventory includes this edit, or 0. */
@@ -72,7 +75,6 @@ public final class Viewer {
             Runnable flushRequester,
             Runnable loadFlushRequester) {
         this.loadFlushRequester = loadFlushRequester;
-        loginBacklog = service.getLoginBacklog();
         loadScheduler = service.getLoadScheduler();
         this.player = player;
         this.allowance = allowance;
@@ -100,7 +102,14 @@ public final class Viewer {
     /** Records the client's copies. It adds the distant ones to {@code welcome} as unloaded, or all if {@code areDiscarded}. */
     public void addKnownChunks(List<ChunkVersion> knownChunks, boolean areDiscarded, ServerFrame.Builder welcome) {
         chunks.addKnownChunks(knownChunks, areDiscarded, welcome);
-        deferralEndNanos = knownChunks.isEmpty() ? 0 : loginBacklog.computeDeferralEndNanos();
+    }
+
+    /** Until this call, only the nearest chunks are loaded. {@code onLoaded} runs once, when no chunk is missing. */
+    public void loadWholeView(Runnable onLoaded) {
+        loadsWholeView = true;
+        loadListener = onLoaded;
+        needsChunks = true;
+        loadFlushRequester.run();
     }
 
     /** Records the client's answer to the last report of the view's area. Returns false if none is outstanding. */
@@ -199,12 +208,16 @@ public final class Viewer {
                     chunks.tryUpdateArea(service.createSquare(actor.position().getChunkId(), radiusChunks), frame);
             budget.refill(queuedBytes, nowNanos);
             budget.setLinkCapacity(hasHeldChanges ? 0 : link.getSnapshotCapacity());
-            if (allowance.hasRemaining() && !(nowNanos < deferralEndNanos && loginBacklog.hasBacklog(nowNanos))) {
-                chunks.loadChunks(frame, budget, nowNanos);
+            if (allowance.hasRemaining()) {
+                chunks.loadChunks(frame, budget, loadsWholeView ? Integer.MAX_VALUE : NEAR_CHUNK_COUNT, nowNanos);
             }
             chunks.confirmChunks(frame, budget);
             needsChunks =
                     hasHeldChanges || !isAreaCurrent || chunks.getMissingCount() > 0 || chunks.hasUnconfirmedChunks();
+            if (loadListener != null && chunks.getMissingCount() == 0) {
+                loadListener.run();
+                loadListener = null;
+            }
             if (!needsChunks) {
                 budget.finishLoad();
             } else if (budget.isLinkCapacityExhausted()) {
@@ -212,6 +225,7 @@ public final class Viewer {
             }
         }
         if (isLoading()
+                && loadsWholeView
                 && !isLoadScheduled
                 && !budget.isLinkSlow()
                 && !link.isWaitingForReceipt()

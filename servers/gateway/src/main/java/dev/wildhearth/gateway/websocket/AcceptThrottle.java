@@ -32,11 +32,12 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
         var channel = (Channel) message;
         addChannel(channel, context.channel());
         context.fireChannelRead(channel);
-    }
-
-    /** Must be called once {@code channel} is registered with its event loop. */
-    void onRegistered(Channel channel) {
-        var _ = channel.closeFuture().addListener(_ -> removeChannel(channel));
+        // A channel whose registration fails runs no initializer, and may be closed without completing its future.
+        if (channel.isOpen()) {
+            var _ = channel.closeFuture().addListener(_ -> removeChannel(channel));
+        } else {
+            removeChannel(channel);
+        }
     }
 
     synchronized void onHandshakeStarted(Channel channel) {

@@ -58,13 +58,11 @@ public final class WebSocketServer implements Closeable {
             .withUTF8Validator(false)
             .build();
 
-    /** Sockets beyond {@code maxConnections} that still get a handshake, so that they can be told of the limit. */
-    private static final int EXTRA_SOCKET_COUNT = 1024;
-
     /** A sixteenth of the heap at 2 KiB for each socket, and at least twice the default of the kernel's accept queue. */
     private static final long MAX_QUEUED_HANDSHAKES = Math.max(8192, HeapBudget.limitBytes(Long.MAX_VALUE, 16) >> 11);
 
     private static final int ACCEPTS_PER_ITERATION = 256;
+    private static final int NIO_ACCEPTS_PER_ITERATION = 16;
 
     /** Keeps a slow client's backlog out of the kernel, where the gateway could not see it. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 16 << 10;
@@ -104,11 +102,12 @@ public final class WebSocketServer implements Closeable {
             Supplier<SslContext> sslContexts,
             EventLoop logicLoop,
             GatewaySettings settings,
+            SocketLimits limits,
             Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor) {
         this.settings = settings;
         this.sslContexts = sslContexts;
         this.acceptor = acceptor;
-        acceptThrottle = new AcceptThrottle(settings.maxConnections() + EXTRA_SOCKET_COUNT, MAX_QUEUED_HANDSHAKES);
+        acceptThrottle = new AcceptThrottle(limits.maxSocketCount(), MAX_QUEUED_HANDSHAKES);
         // Output wakes a busy thread once per interval. Its own timer is later, so that it does not wake up twice.
         Duration maxPollInterval = settings.readInterval().multipliedBy(3).dividedBy(2);
         ioThreads = new MultiThreadIoEventLoopGroup(
@@ -136,9 +135,10 @@ public final class WebSocketServer implements Closeable {
             Supplier<SslContext> sslContexts,
             EventLoop logicLoop,
             GatewaySettings settings,
+            SocketLimits limits,
             Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor)
             throws IOException {
-        var server = new WebSocketServer(sslContexts, logicLoop, settings, acceptor);
+        var server = new WebSocketServer(sslContexts, logicLoop, settings, limits, acceptor);
         server.bindAddress(address);
         return server;
     }
@@ -175,7 +175,9 @@ public final class WebSocketServer implements Closeable {
                         // With respectMaybeMoreData, the epoll transport accepts one socket per iteration.
                         new ServerChannelRecvByteBufAllocator()
                                 .respectMaybeMoreData(false)
-                                .maxMessagesPerRead(ACCEPTS_PER_ITERATION))
+                                // NIO accepts a whole batch before the throttle can stop it.
+                                .maxMessagesPerRead(
+                                        Epoll.isAvailable() ? ACCEPTS_PER_ITERATION : NIO_ACCEPTS_PER_ITERATION))
                 .handler(acceptThrottle)
                 .childHandler(createInitializer(this::enqueueChannel));
         if (Epoll.isAvailable()) {
@@ -221,7 +223,6 @@ public final class WebSocketServer implements Closeable {
     }
 
     private void enqueueChannel(Channel channel) {
-        acceptThrottle.onRegistered(channel);
         requireNonNull(schedulersByThread.get(channel.eventLoop()))
                 .enqueueChannel(formatSourceAddress(channel), channel);
     }

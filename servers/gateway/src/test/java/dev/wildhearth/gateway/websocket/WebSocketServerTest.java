@@ -408,26 +408,12 @@ class WebSocketServerTest {
                 },
                 loop,
                 settings,
+                SocketLimits.fitDescriptors(settings.maxConnections(), Integer.MAX_VALUE),
                 this::createEchoHandler);
     }
 
     private static GatewaySettings createSettings(int maxConnections) {
-        GatewaySettings defaults = GatewaySettings.DEFAULTS;
-        return new GatewaySettings(
-                defaults.ioThreadCount(),
-                defaults.readInterval(),
-                defaults.routing(),
-                maxConnections,
-                defaults.batchInterval(),
-                defaults.loginTimeout(),
-                defaults.idleTimeout(),
-                defaults.maxEditsPerSecond(),
-                defaults.maxRequestsPerSecond(),
-                defaults.maxSpeedBlocksPerSecond(),
-                defaults.shedLoad(),
-                defaults.redirects(),
-                defaults.views(),
-                defaults.presence());
+        return GatewaySettings.DEFAULTS.withMaxConnections(maxConnections);
     }
 
     private void assertRefused(WebSocket socket, Disconnect.Code expectedCode) throws Exception {

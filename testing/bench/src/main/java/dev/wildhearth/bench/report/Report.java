@@ -99,6 +99,13 @@ public record Report(
                 .filter(lag -> lag > MAX_GENERATOR_LAG_MILLIS)
                 .ifPresent(lag -> errors.add("the load generator was too slow: generator_lag_p99_ms=%s max=%s"
                         .formatted(lag, MAX_GENERATOR_LAG_MILLIS)));
+        if (limits.stream().noneMatch(limit -> limit.metric().equals("online_player_count"))
+                && evaluator
+                        .computeWorstValue("login_wait_max_ms")
+                        .filter(wait -> wait >= Double.MAX_VALUE)
+                        .isPresent()) {
+            errors.add("players never left the login queue, so the load was lower than the scenario's");
+        }
         List<String> exitedNodes = results.run().listUnplannedExits().stream()
                 .map(RunRecord.ProcessExit::node)
                 .distinct()

@@ -201,6 +201,7 @@ public record SimulationSettings(
                 defaults.readInterval(),
                 routing,
                 defaults.maxConnections(),
+                defaults.maxAdmissionDelay(),
                 defaults.batchInterval(),
                 defaults.loginTimeout(),
                 defaults.idleTimeout(),
