@@ -7,6 +7,8 @@ import dev.wildhearth.runtime.config.RemovedFields;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -37,10 +39,11 @@ public record JvmSettings(
     public static final String SECTION = "jvm";
     public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, true, Map.of());
     private static final String ALL_NODES = "all";
+    private static final Pattern CPU_RANGE = Pattern.compile("(\\d{1,6})(?:-(\\d{1,6}))?");
 
     public JvmSettings {
         Ranges.requireAtLeast("memory_limit_bytes", memoryLimitBytes, 0);
-        if (!cpuList.matches("(\\d+([,-]\\d+)*)?")) {
+        if (!cpuList.isEmpty() && !Arrays.stream(cpuList.split(",", -1)).allMatch(JvmSettings::isCpuRange)) {
             throw new IllegalArgumentException("cpu_list must have the form 0-7,16: cpu_list=" + cpuList);
         }
         for (String key : options.keySet()) {
@@ -49,6 +52,15 @@ public record JvmSettings(
                 throw new IllegalArgumentException("a key of options must be all, a role or a node id: key=" + key);
             }
         }
+    }
+
+    private static boolean isCpuRange(String text) {
+        Matcher range = CPU_RANGE.matcher(text);
+        return range.matches() && countCores(range) > 0;
+    }
+
+    private static int countCores(MatchResult range) {
+        return range.group(2) == null ? 1 : Integer.parseInt(range.group(2)) - Integer.parseInt(range.group(1)) + 1;
     }
 
     /** Returns the {@code options} that apply to {@code nodeId}, the most specific last. */
@@ -62,12 +74,10 @@ public record JvmSettings(
         if (cpuList.isEmpty()) {
             return Runtime.getRuntime().availableProcessors();
         }
-        return Pattern.compile("(\\d+)(?:-(\\d+))?")
+        return CPU_RANGE
                 .matcher(cpuList)
                 .results()
-                .mapToInt(range -> range.group(2) == null
-                        ? 1
-                        : Integer.parseInt(range.group(2)) - Integer.parseInt(range.group(1)) + 1)
+                .mapToInt(range -> countCores(range))
                 .sum();
     }
 }

@@ -38,6 +38,7 @@ public record NodeListEditor(ClusterDirectory directory) {
                     .collect(Collectors.toCollection(ArrayList::new));
             hostNodes.add(nodeId);
             ClusterConfig newConfig = config.withHost(host.withNodes(hostNodes));
+            newConfig.requireReachableAddresses(config.getHosts());
             if (!NodeCounts.isEffectiveCount(config, role) && !NodeCounts.isEffectiveCount(newConfig, role)) {
                 throw new ConfigurationException("a group has 3 or 5 replicas; remove one first: role=%s count=%d"
                         .formatted(role, config.getTargetNodes(role).size()));

@@ -29,6 +29,9 @@ public record ChunkStoreSettings(
         int threadCount) {
     private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
 
+    /** A pool starts a thread for each task until it has this many, so a larger limit could exhaust the machine's. */
+    private static final int MAX_THREAD_COUNT = 1024;
+
     public ChunkStoreSettings {
         Ranges.requireAtLeast("cache_bytes", cacheBytes, 1);
         Ranges.requireAtLeast("database_memory_bytes", databaseMemoryBytes, 1);
@@ -37,11 +40,11 @@ public record ChunkStoreSettings(
         Ranges.requireAtLeast("audit_bytes", auditBytes, 1);
         Ranges.requireAtLeast("audit_retention", auditRetention, Duration.ofHours(1));
         Ranges.requireAtLeast("copy_bytes_per_second", copyBytesPerSecond, 1);
-        Ranges.requireAtLeast("thread_count", threadCount, 1);
+        Ranges.requireRange("thread_count", threadCount, 1, MAX_THREAD_COUNT);
     }
 
     public static ChunkStoreSettings createDefaults(long heapBytes, long diskBytes, int coreCount) {
-        int threadCount = Math.clamp(heapBytes / HEAP_BYTES_PER_THREAD, 1, coreCount);
+        int threadCount = Math.clamp(heapBytes / HEAP_BYTES_PER_THREAD, 1, Math.min(coreCount, MAX_THREAD_COUNT));
         return new ChunkStoreSettings(
                 heapBytes / 3,
                 heapBytes / 4,

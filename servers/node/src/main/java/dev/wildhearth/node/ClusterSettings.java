@@ -18,6 +18,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /** Every section of the cluster file. All are bound together, so that any command reports an error in any of them. */
@@ -60,6 +61,12 @@ public record ClusterSettings(
     /** Fails if a node of {@code cluster} would refuse the cluster file, so that a command can stop before it acts. */
     public static void validateSections(Cluster cluster) {
         validateConfig(cluster.getDirectory(), cluster.getDirectory().loadConfig());
+    }
+
+    /** Runs the checks of {@link #validateConfig} that need no cluster directory, and those for new addresses. */
+    public static void validateNewConfig(ClusterConfig config) {
+        var _ = bindSections(config);
+        config.requireReachableAddresses(List.of());
     }
 
     /** Runs the checks that every version of the cluster file must pass, at start-up and at each reload. */

@@ -7,6 +7,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.runtime.os.HeapReservation;
@@ -33,15 +34,20 @@ public final class NodeProcess {
     /** Returns only with {@code --stop-on-eof} among {@code flags}, when the standard input ends. */
     public static void runNode(ClusterDirectory directory, NodeId nodeId, List<String> flags)
             throws IOException, InterruptedException {
-        ClusterConfig config = directory.loadConfig();
-        NodeConfig node = config.getNode(nodeId);
-        ClusterSettings.validateConfig(directory, config);
-        // The lock is held until the process exits, because any thread may still be writing.
-        var _ = directory.lockDataDirectory(node.id());
-        ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(node.id()));
-        Logging.startNodeLogging(directory.getLogFile(node.id()), !flags.contains("--quiet"));
-
         var replacement = new ProcessReplacement(flags);
+        if (!replacement.hasReplacedProcess()) {
+            // An invalid file must fail the start before the data directory changes.
+            var _ = loadConfig(directory, nodeId);
+        }
+        // The lock is held until the process exits, because any thread may still be writing.
+        var _ = directory.lockDataDirectory(nodeId);
+        Logging.startNodeLogging(directory.getLogFile(nodeId), !flags.contains("--quiet"));
+        ClusterConfig config = replacement.hasReplacedProcess()
+                ? waitForValidConfig(directory, nodeId)
+                : loadConfig(directory, nodeId);
+        NodeConfig node = config.getNode(nodeId);
+        ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(nodeId));
+
         if (node.id().role() == Role.WORKER) {
             replacement.prepareImage();
         }
@@ -49,19 +55,27 @@ public final class NodeProcess {
         NodeThreads.registerThread(Thread.currentThread());
         Thread.setDefaultUncaughtExceptionHandler(
                 new ThreadFailureHandler(failureHandler, replacement::onProcessDamaged));
+        var reloadCheck = new ReloadCheck(directory, config, nodeId);
         var runtime = new NodeRuntime(
                 directory,
                 node.id(),
                 node.id().role() == Role.GATEWAY ? settings.gateway().readInterval() : Duration.ZERO,
-                newConfig -> ClusterSettings.validateConfig(directory, newConfig),
+                reloadCheck::validateVersion,
                 failureHandler);
+        runtime.getFileMonitor().addWarningSource(reloadCheck::getWarnings);
         HeapCheck.addWarningSource(directory, runtime.getFileMonitor(), nodeId);
         runtime.getFileMonitor().addWarningSource(OpenFileLimit.readLimit()::listWarnings);
         runtime.getFileMonitor()
                 .startSyncing(() ->
                         directory.listCopiedFiles(node.id(), settings.tokens().getKeySetFiles()));
-        Server server = runtime.submitTask(new ServerFactory(
-                        directory, settings, runtime.getContext(), runtime.getFileMonitor(), replacement)::createServer)
+        Server server = runtime.submitTask(
+                        new ServerFactory(
+                                directory,
+                                config,
+                                settings,
+                                runtime.getContext(),
+                                runtime.getFileMonitor(),
+                                replacement)::createServer)
                 .join();
         runtime.bindPorts(server);
         Runtime.getRuntime()
@@ -83,6 +97,33 @@ public final class NodeProcess {
             System.in.transferTo(OutputStream.nullOutputStream());
         } else {
             Thread.currentThread().join();
+        }
+    }
+
+    private static ClusterConfig loadConfig(ClusterDirectory directory, NodeId nodeId) {
+        ClusterConfig config = directory.loadConfig();
+        var _ = config.getNode(nodeId);
+        ClusterSettings.validateConfig(directory, config);
+        return config;
+    }
+
+    /** A worker that has replaced its own process may have no supervisor, so it must not exit over the cluster file. */
+    private static ClusterConfig waitForValidConfig(ClusterDirectory directory, NodeId nodeId)
+            throws InterruptedException {
+        String loggedFailure = "";
+        while (true) {
+            try {
+                ClusterConfig config = loadConfig(directory, nodeId);
+                new HeapCheck(config, nodeId).requireFitInProcess(ClusterSettings.bindSections(config));
+                return config;
+            } catch (ConfigurationException e) {
+                String failure = String.valueOf(e.getMessage());
+                if (!failure.equals(loggedFailure)) {
+                    LOGGER.error("waiting for a valid cluster file: {}", failure);
+                    loggedFailure = failure;
+                }
+                Thread.sleep(Duration.ofSeconds(1));
+            }
         }
     }
 

@@ -56,6 +56,10 @@ final class ProcessReplacement implements RuleFaultListener {
         this.flags = flags;
     }
 
+    boolean hasReplacedProcess() {
+        return flags.contains(REPLACED_FLAG);
+    }
+
     /** Returns the rules that have blocked the event loop of this process's predecessors. */
     Set<Integer> getBlockingRuleIds() {
         return flags.stream()
@@ -137,7 +141,7 @@ final class ProcessReplacement implements RuleFaultListener {
 
     private void handOverOnRequest(Runnable handover) {
         try {
-            if (flags.contains(REPLACED_FLAG)) {
+            if (hasReplacedProcess()) {
                 Thread.sleep(MIN_HANDOVER_INTERVAL);
             }
             handoverRequests.acquire();

@@ -10,6 +10,7 @@ import dev.wildhearth.node.plugin.JarRuleSource;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.os.BackgroundThreads;
@@ -24,13 +25,14 @@ import java.util.function.Supplier;
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
 record ServerFactory(
         ClusterDirectory directory,
+        ClusterConfig config,
         ClusterSettings settings,
         NodeContext context,
         FileMonitor fileMonitor,
         ProcessReplacement replacement) {
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException, ExecutionException, InterruptedException {
-        new HeapCheck(directory.loadConfig(), context.nodeId()).requireFitInProcess(settings);
+        new HeapCheck(config, context.nodeId()).requireFitInProcess(settings);
         var directoryCheck = new DataDirectoryCheck(directory, context.nodeId(), settings.world());
         directoryCheck.requireOwnDirectory();
         directoryCheck.discardInitialState();
@@ -84,8 +86,7 @@ record ServerFactory(
         var gateway = assembly.createGateway(settings.gateway().withMaxConnections(limits.maxConnections()), verifier);
         var tlsContexts = TlsContexts.createForPlayers(directory, context.nodeId(), fileMonitor);
         Supplier<SslContext> sslContexts = tlsContexts.createPlayerContexts();
-        InetSocketAddress address =
-                directory.loadConfig().getNode(context.nodeId()).resolvePlayerBindAddress();
+        InetSocketAddress address = config.getNode(context.nodeId()).resolvePlayerBindAddress();
         return new ListeningGateway(
                 context.loop(),
                 gateway,

@@ -28,6 +28,9 @@ public record TokenSettings(Map<String, Issuer> issuers) {
 
         public Issuer {
             var _ = parseScope(playerIds, permissions);
+            if (keySet.isEmpty() || keySet.contains("\0")) {
+                throw new IllegalArgumentException("key_set must be the path of a file: key_set=" + keySet);
+            }
         }
 
         /** The short form, for a cluster's only issuer: it has every player id and permission. */
@@ -45,14 +48,19 @@ public record TokenSettings(Map<String, Issuer> issuers) {
 
         private static IssuerScope parseScope(String playerIds, List<String> permissions) {
             Matcher matcher = RANGE.matcher(playerIds);
+            String problem =
+                    "player_ids must be an id below 2^63 or a range such as 1..999999: player_ids=" + playerIds;
             if (!matcher.matches()) {
-                throw new IllegalArgumentException(
-                        "player_ids must be an id or a range such as 1..999999: player_ids=" + playerIds);
+                throw new IllegalArgumentException(problem);
             }
-            return new IssuerScope(
-                    Long.parseLong(matcher.group(1)),
-                    Long.parseLong(Objects.requireNonNullElse(matcher.group(2), matcher.group(1))),
-                    permissions);
+            try {
+                return new IssuerScope(
+                        Long.parseLong(matcher.group(1)),
+                        Long.parseLong(Objects.requireNonNullElse(matcher.group(2), matcher.group(1))),
+                        permissions);
+            } catch (NumberFormatException e) {
+                throw new IllegalArgumentException(problem, e);
+            }
         }
     }
 

@@ -9,14 +9,13 @@ import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.config.ReloadingValue;
+import dev.wildhearth.runtime.config.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** Creates a gateway's token verifier, whose keys follow the issuers' key set files. */
 record TokenVerifierFactory(ClusterDirectory directory, FileMonitor monitor) {
@@ -45,8 +44,8 @@ record TokenVerifierFactory(ClusterDirectory directory, FileMonitor monitor) {
 
     /** Follows a byte order mark, which Windows tools write. */
     private static PublicKeySet loadKeySet(Path file) {
-        try (var reader = new UnicodeReader(Files.newInputStream(file))) {
-            return PublicKeySet.parse(reader.readAllAsString());
+        try {
+            return PublicKeySet.parse(TextFiles.readText(file));
         } catch (IOException | ParseException e) {
             throw new ConfigurationException("%s: cannot be read as a JWK set: %s".formatted(file, e), e);
         }

@@ -101,7 +101,7 @@ public final class LayoutOptions {
         for (var override : overrides.entrySet()) {
             config = config.withField(override.getKey(), override.getValue());
         }
-        var _ = ClusterSettings.bindSections(config);
+        ClusterSettings.validateNewConfig(config);
         return config;
     }
 }

@@ -4,7 +4,6 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,11 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -29,6 +31,7 @@ import org.yaml.snakeyaml.error.YAMLException;
 public final class ClusterConfig implements Topology {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_PORT = 65_535;
+    private static final int MAX_FILE_BYTES = 1 << 20;
     private static final String RETIRING_FIELD = "retiring_nodes";
     private static final List<String> LAYOUT_FIELDS = List.of("format_version", "base_port", "hosts", RETIRING_FIELD);
     private static final List<String> REQUIRED_HOST_FIELDS = List.of("name", "address", "zone");
@@ -77,9 +80,13 @@ public final class ClusterConfig implements Topology {
     }
 
     public static ClusterConfig load(Path file) {
-
-        try (InputStream input = Files.newInputStream(file)) {
-            return new ClusterConfig(file, YamlParsers.createParser().load(input));
+        try {
+            long byteCount = Files.size(file);
+            if (byteCount > MAX_FILE_BYTES) {
+                throw new ConfigurationException("%s: is too large for a cluster file: bytes=%d max_bytes=%d"
+                        .formatted(file, byteCount, MAX_FILE_BYTES));
+            }
+            return new ClusterConfig(file, parseYaml(TextFiles.readText(file)));
         } catch (NoSuchFileException e) {
             throw new ConfigurationException(file + ": no such file; `wildhearth cluster init` creates one", e);
         } catch (IOException e) {
@@ -130,6 +137,26 @@ public final class ClusterConfig implements Topology {
         return findNode(nodeId).orElseThrow(() -> binder.createError("hosts", "no host lists the node: id=" + nodeId));
     }
 
+    public int getBasePort() {
+        return basePort;
+    }
+
+    /**
+     * Checks the addresses that {@code previousHosts} do not have. Parsing accepts an unused or a wildcard address, because
+     * an existing cluster can run with one.
+     */
+    public void requireReachableAddresses(Collection<HostConfig> previousHosts) {
+        requireReachableAddresses("address", HostConfig::address, previousHosts);
+        requireReachableAddresses("player_address", HostConfig::playerAddress, previousHosts);
+    }
+
+    /** Returns the dotted paths of the sections' fields that {@code other} sets differently, in ascending order. */
+    public List<String> listChangedFields(ClusterConfig other) {
+        var fields = new TreeSet<String>();
+        addChangedFields("", sections, other.sections, fields);
+        return List.copyOf(fields);
+    }
+
     public List<HostConfig> getHosts() {
         return List.copyOf(hostsByName.values());
     }
@@ -172,9 +199,7 @@ public final class ClusterConfig implements Topology {
                     name, fields.computeIfAbsent(name, _ -> new LinkedHashMap<>()), Map.class, "a mapping");
         }
         try {
-            fields.put(
-                    names.getLast(),
-                    Objects.requireNonNullElse(YamlParsers.createParser().<Object>load(yamlValue), ""));
+            fields.put(names.getLast(), Objects.requireNonNullElse(parseYaml(yamlValue), ""));
         } catch (YAMLException _) {
             throw binder.createError(dottedPath, "expected YAML: value=" + yamlValue);
         }
@@ -214,6 +239,49 @@ public final class ClusterConfig implements Topology {
         var options = new DumperOptions();
         options.setSplitLines(false);
         return new Yaml(options).dump(createDocument(basePort, hostsByName.values(), retiringNodes, sections));
+    }
+
+    private void requireReachableAddresses(
+            String field, Function<HostConfig, String> getAddress, Collection<HostConfig> previousHosts) {
+        Set<String> previousAddresses = previousHosts.stream().map(getAddress).collect(Collectors.toSet());
+        List<HostConfig> hosts = getHosts();
+        for (int index = 0; index < hosts.size(); index++) {
+            String address = getAddress.apply(hosts.get(index));
+            try {
+                if (!address.isEmpty() && !previousAddresses.contains(address)) {
+                    HostAddresses.requireReachable(field, address);
+                }
+            } catch (IllegalArgumentException e) {
+                throw binder.createError("hosts[" + index + "]", e.getMessage());
+            }
+        }
+    }
+
+    private static void addChangedFields(
+            String path, @Nullable Object value, @Nullable Object otherValue, Set<String> changedFields) {
+        if (Objects.requireNonNullElse(value, Map.of()) instanceof Map<?, ?> fields
+                && Objects.requireNonNullElse(otherValue, Map.of()) instanceof Map<?, ?> otherFields) {
+            Stream.<Object>concat(fields.keySet().stream(), otherFields.keySet().stream())
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .forEach(name -> addChangedFields(
+                            (path.isEmpty() ? "" : path + ".") + name,
+                            fields.get(name),
+                            otherFields.get(name),
+                            changedFields));
+        } else if (!Objects.equals(value, otherValue)) {
+            changedFields.add(path);
+        }
+    }
+
+    private static @Nullable Object parseYaml(String text) {
+        try {
+            YamlExpansion.requireBoundedSize(text);
+            return YamlParsers.createParser().load(text);
+        } catch (IllegalArgumentException | ClassCastException | IndexOutOfBoundsException e) {
+            // The library throws these for a value that does not fit its tag, such as `!!int x`.
+            throw new YAMLException("a value does not have the form of its type: " + e.getMessage(), e);
+        }
     }
 
     private void addHost(String field, Object value) {

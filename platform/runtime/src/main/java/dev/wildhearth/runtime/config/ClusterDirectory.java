@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,12 @@ public record ClusterDirectory(Path root) {
     }
 
     public void saveConfig(ClusterConfig config) {
-        String oldText = Files.exists(getConfigFile()) ? DurableFiles.readText(getConfigFile()) : "";
+        String oldText;
+        try {
+            oldText = Files.exists(getConfigFile()) ? TextFiles.readText(getConfigFile()) : "";
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read %s: %s".formatted(getConfigFile(), e), e);
+        }
         DurableFiles.replaceFile(getConfigFile(), YamlComments.copyComments(oldText, config.toYaml()));
     }
 

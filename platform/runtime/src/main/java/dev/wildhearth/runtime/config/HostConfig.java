@@ -4,11 +4,11 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * One entry of {@code hosts} in the cluster file.
@@ -21,16 +21,26 @@ import java.util.stream.IntStream;
 public record HostConfig(
         String name, String address, String bindAddress, String playerAddress, String zone, List<String> nodes) {
     private static final Pattern NAME = Pattern.compile("\\w[\\w.-]*");
-    private static final Pattern ADDRESS = Pattern.compile("[A-Za-z0-9.:-]+");
     private static final Pattern NODE_RANGE = Pattern.compile("(.+)\\.\\.(\\d{1,4})");
 
     public HostConfig {
-        requireMatch("name", name, NAME);
-        requireMatch("zone", zone, NAME);
-        requireMatch("address", address, ADDRESS);
-        requireMatch("bind_address", bindAddress.isEmpty() ? address : bindAddress, ADDRESS);
-        requireMatch("player_address", playerAddress.isEmpty() ? address : playerAddress, ADDRESS);
-        nodes = formatRanges(parseRanges(nodes));
+        requireName("name", name);
+        requireName("zone", zone);
+        List<NodeId> nodeIds = parseRanges(nodes);
+        nodes = formatRanges(nodeIds);
+        HostAddresses.requireValidCharacters("address", address);
+        if (!nodeIds.isEmpty()) {
+            HostAddresses.requireValidSyntax("address", address);
+        }
+        if (!bindAddress.isEmpty()) {
+            HostAddresses.requireBindable("bind_address", bindAddress);
+        }
+        if (!playerAddress.isEmpty()) {
+            HostAddresses.requireValidCharacters("player_address", playerAddress);
+            if (nodeIds.stream().anyMatch(nodeId -> nodeId.role() == Role.GATEWAY)) {
+                HostAddresses.requireValidSyntax("player_address", playerAddress);
+            }
+        }
     }
 
     public List<NodeId> getNodeIds() {
@@ -49,19 +59,38 @@ public record HostConfig(
         return playerAddress.isEmpty() ? address : playerAddress;
     }
 
+    /** A {@code player_address} may be a proxy's, so it does not select an interface. */
+    public boolean acceptsPlayersOnAllInterfaces() {
+        return !playerAddress.isEmpty() || getEffectiveBindAddress().equals("0.0.0.0");
+    }
+
+    /** Refuses the first duplicate, so repeated ranges cannot fill the heap. */
     private static List<NodeId> parseRanges(List<String> ranges) {
-        var nodeIds = new ArrayList<NodeId>();
+        var nodeIds = new LinkedHashSet<NodeId>();
         for (String range : ranges) {
             Matcher matcher = NODE_RANGE.matcher(range);
-            NodeId first = NodeId.parse(matcher.matches() ? matcher.group(1) : range);
+            NodeId first = parseNodeId(matcher.matches() ? matcher.group(1) : range);
             int lastIndex = matcher.matches() ? Integer.parseInt(matcher.group(2)) : first.index();
             if (lastIndex < first.index() || first.role() == Role.ADMIN) {
                 throw new IllegalArgumentException("nodes must be server ids or ascending ranges: nodes=" + range);
             }
-            IntStream.rangeClosed(first.index(), lastIndex)
-                    .forEach(index -> nodeIds.add(new NodeId(first.role(), index)));
+            for (int index = first.index(); index <= lastIndex; index++) {
+                var nodeId = new NodeId(first.role(), index);
+                if (!nodeIds.add(nodeId)) {
+                    throw new IllegalArgumentException("duplicate node: nodes=" + nodeId);
+                }
+            }
         }
-        return nodeIds;
+        return List.copyOf(nodeIds);
+    }
+
+    private static NodeId parseNodeId(String text) {
+        try {
+            return NodeId.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "nodes must be ids such as worker-3, or ranges such as worker-0..3: id=" + text, e);
+        }
     }
 
     private static List<String> formatRanges(Collection<NodeId> nodeIds) {
@@ -78,9 +107,11 @@ public record HostConfig(
         return List.copyOf(ranges);
     }
 
-    private static void requireMatch(String field, String value, Pattern pattern) {
-        if (!pattern.matcher(value).matches()) {
-            throw new IllegalArgumentException("%s must match %s: %s=%s".formatted(field, pattern, field, value));
+    private static void requireName(String field, String value) {
+        if (!NAME.matcher(value).matches()) {
+            throw new IllegalArgumentException(
+                    "%s must consist of ASCII letters, digits and underscores, with dots or hyphens after the first character: %s=%s"
+                            .formatted(field, field, value));
         }
     }
 }

@@ -49,11 +49,10 @@ public record NodeConfig(NodeId id, HostConfig host, int basePort) {
         return new InetSocketAddress(host.getEffectiveBindAddress(), port);
     }
 
-    /** A host with a {@code player_address} accepts players on all interfaces, since that address may be a proxy's. */
     public InetSocketAddress resolvePlayerBindAddress() {
-        return host.playerAddress().isEmpty()
-                ? resolveBindAddress(getPlayerPort())
-                : new InetSocketAddress(getPlayerPort());
+        return host.acceptsPlayersOnAllInterfaces()
+                ? new InetSocketAddress(getPlayerPort())
+                : resolveBindAddress(getPlayerPort());
     }
 
     private static URI createUri(String scheme, String address, int port) {

@@ -3,6 +3,7 @@ package dev.wildhearth.runtime.config;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +56,11 @@ public final class ReloadingValue<T> implements Supplier<T> {
             value = loader.get();
             failure = null;
             LOGGER.info("reloaded: files={}", files);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             String newFailure = "keeping the previous version after a failed reload: "
-                    + String.valueOf(e.getMessage()).strip().replaceAll("\\s+", " ");
+                    + Objects.requireNonNullElse(e.getMessage(), e + " in " + files)
+                            .strip()
+                            .replaceAll("\\s+", " ");
             if (!newFailure.equals(failure)) {
                 LOGGER.error("{}: files={}", newFailure, files);
             }

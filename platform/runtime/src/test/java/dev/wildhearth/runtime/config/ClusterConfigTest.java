@@ -7,6 +7,8 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -120,6 +122,62 @@ class ClusterConfigTest {
                         loadText(VALID_FILE.replace(validText, invalidText)).getAllSettings(new Sections(DEFAULTS)))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContainingAll("cluster.yaml", expectedField, expectedValue);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            address        | 127.0.0.3:17800      | must have no port
+            address        | 127.0.0.256          | must be an IP address, or a DNS name
+            address        | [::1]                | must have no brackets
+            address        | 0.0.0.0              | must identify one host
+            address        | 17800                | must be an IP address, or a DNS name
+            bind_address   | 0.0.0.0:7000         | must have no port
+            player_address | play.example.com:443 | must have no port
+            player_address | wss://example.com    | not a URL
+            player_address | ::                   | must identify one host
+            """)
+    void explainsInvalidAddress(String field, String address, String expectedReason) {
+        String fields = (field.equals("address") ? "" : "address: localhost, ") + field + ": '" + address + "'";
+
+        assertThatThrownBy(() ->
+                        loadText(VALID_FILE.replace("address: \"::1\"", fields)).requireReachableAddresses(List.of()))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("cluster.yaml", "hosts[1]", expectedReason, field + "=" + address);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0.0.0.0",
+                "127.0.0.1, player_address: 'play.example.com:443'",
+                "127.0.0.1, bind_address: '127.1', player_address: 0.0.0.0"
+            })
+    void acceptsWildcardOrUnusedAddressOnlyIfUnchanged(String fields) throws IOException {
+        ClusterConfig config = loadText(VALID_FILE.replace("127.0.0.1", fields));
+
+        config.requireReachableAddresses(config.getHosts());
+
+        assertThatThrownBy(() ->
+                        config.requireReachableAddresses(loadText(VALID_FILE).getHosts()))
+                .hasMessageContainingAll("hosts[0]", "address=");
+    }
+
+    @Test
+    void namesFileAndExpectedEncoding() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("cluster.yaml"), VALID_FILE + "# caf\u00e9\n", Charset.forName("windows-1252"));
+
+        assertThatThrownBy(() -> ClusterConfig.load(file)).hasMessageContainingAll(file.toString(), "UTF-8");
+    }
+
+    @Test
+    void rewritesUtf16FileWithItsComments() throws IOException {
+        var cluster = new ClusterDirectory(directory);
+        Files.writeString(cluster.getConfigFile(), "# caf\u00e9\n" + VALID_FILE, StandardCharsets.UTF_16);
+
+        cluster.saveConfig(cluster.loadConfig().withBasePort(8000));
+
+        assertThat(Files.readString(cluster.getConfigFile())).contains("# caf\u00e9", "base_port: 8000");
     }
 
     @ParameterizedTest

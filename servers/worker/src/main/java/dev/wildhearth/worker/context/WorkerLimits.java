@@ -15,11 +15,14 @@ public record WorkerLimits(long editBytes, int machineCount, int playerCostPerSe
     /** Holds any three resources, so an edit that removes stored content always fits. */
     public static final long MIN_EDIT_BYTES = 4L * Resource.MAX_CONTENT_BYTES;
 
+    /** Sums of this limit and the cache's size must not overflow. */
+    private static final long MAX_EDIT_BYTES = 1L << 60;
+
     private static final long MAX_DEFAULT_EDIT_BYTES = 64 << 20;
     private static final int HEAP_BYTES_PER_MACHINE = 2048;
 
     public WorkerLimits {
-        Ranges.requireAtLeast("edit_bytes", editBytes, MIN_EDIT_BYTES);
+        Ranges.requireRange("edit_bytes", editBytes, MIN_EDIT_BYTES, MAX_EDIT_BYTES);
         Ranges.requireAtLeast("machine_count", machineCount, 1);
         Ranges.requireAtLeast("player_cost_per_second", playerCostPerSecond, 1);
     }

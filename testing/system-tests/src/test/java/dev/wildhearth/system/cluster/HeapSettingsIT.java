@@ -34,7 +34,8 @@ class HeapSettingsIT {
             directory.saveConfig(largeCache);
             cluster.runCommand("cluster restart --id chunkstore-0").assertFailure("chunkstore.cache_bytes");
             assertThat(cluster.getCluster().findPid(STORE_ID)).hasValue(expectedPid);
-            cluster.waitForJson("cluster status", status -> status.toString().contains("chunkstore.cache_bytes"));
+            cluster.waitForJson(
+                    "cluster status", status -> status.toString().contains("chunkstore.cache_bytes exceeds"));
 
             directory.saveConfig(original.withField("jvm.memory_limit_bytes", "512MiB"));
             cluster.runCommand("cluster restart --id chunkstore-0").assertFailure("too little memory");
