@@ -14,7 +14,8 @@ npm run --silent test
 source operations/distribution/bin/find-java.sh
 # `./wildhearth test` sets MAVEN_PROFILE, because its other stages use the compiled classes meanwhile.
 mvn --batch-mode --quiet ${MAVEN_PROFILE:+"-P$MAVEN_PROFILE"} test --projects testing/simulator --also-make -DforkCount=1 \
-  -Dtest='PositionPropertyTest#*TypeScriptSdk' -Dpositions.typescript=true -Dpositions.seedCount=3
+  -Dtest='PositionPropertyTest#*TypeScriptSdk,PartialEditViewTest#*TypeScriptSdk' \
+  -Dpositions.typescript=true -Dpositions.seedCount=3 -Dviews.typescript=true -Dviews.seedCount=2
 
 CHROMIUM=${CHROMIUM:-$(command -v chromium || command -v chromium-browser || command -v google-chrome || true)}
 if [[ -z $CHROMIUM ]]; then

@@ -10,5 +10,6 @@ export type { PredictedView } from "./predicted-view.js";
 export type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./prediction.js";
 export { CHUNK_SIDE, getBlockIndex, WORLD_HEIGHT } from "./terrain.js";
 export * from "./transport.js";
+export type { PartStatus } from "./view-statuses.js";
 export type { Chunk, Container, Position, Slots, WorldView } from "./world-view.js";
 export type { QueryResult } from "./query-window.js";

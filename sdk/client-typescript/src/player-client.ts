@@ -56,6 +56,7 @@ const FEATURES: Feature[] = [
   Feature.VIEW_RADIUS,
   Feature.PRECONDITIONS,
   Feature.PREDICTION,
+  Feature.PART_STATUSES,
   Feature.EDIT_ORIGINS,
   Feature.LOGIN_QUEUE,
 ];

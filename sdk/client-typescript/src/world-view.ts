@@ -3,6 +3,7 @@ import { TradeOfferSchema, type TradeOffer } from "./generated/wildhearth/game_p
 import type { ContainerUpdate, Content, Items, PlayerUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
 import { BlockDataView } from "./block-data-view.js";
 import { applyBlockChanges, CHUNK_SIDE, decodeTerrain, WORLD_HEIGHT } from "./terrain.js";
+import { type PartStatus, ViewStatuses } from "./view-statuses.js";
 
 export interface Position {
   x: number;
@@ -43,6 +44,7 @@ export class WorldView {
   private sideBlocks = 2 ** 24;
   private readonly chunks = new Map<string, Chunk>();
   private readonly containers = new Map<string, Container>();
+  private readonly statuses = new ViewStatuses((position) => Boolean(this.findContainer(position)?.slots.length));
 
   isInsideWorld({ x, y, z }: Position): boolean {
     const isBelow = (value: number, limit: number) => Number.isInteger(value) && value >= 0 && value < limit;
@@ -84,12 +86,31 @@ export class WorldView {
     return this.containers.get(toPositionKey(position));
   }
 
+  getChunkStatus(chunkX: number, chunkZ: number): PartStatus {
+    return this.statuses.getChunkStatus(chunkX, chunkZ);
+  }
+
+  getContainerStatus(position: Position): PartStatus {
+    return this.statuses.getContainerStatus(position);
+  }
+
+  getInventoryStatus(): PartStatus {
+    return this.statuses.getInventoryStatus();
+  }
+
+  /** Returns whether a chunk, a container or the inventory is `stale`. */
+  hasStaleParts(): boolean {
+    return this.statuses.hasStaleParts();
+  }
+
   addContainer(position: Position): void {
+    this.statuses.removeContainer(position);
     const closeReason = this.isInsideWorld(position) ? "" : "the position is outside the world";
     this.containers.set(toPositionKey(position), { position: copyPosition(position), slots: [], closeReason });
   }
 
   removeContainer(position: Position): void {
+    this.statuses.removeContainer(position);
     this.containers.delete(toPositionKey(position));
   }
 
@@ -113,6 +134,7 @@ export class WorldView {
       }
     }
     for (const update of frame.playerUpdates) this.applyPlayerUpdate(update);
+    this.statuses.applyFrame(frame);
   }
 
   private applyPlayerUpdate(update: PlayerUpdate): void {

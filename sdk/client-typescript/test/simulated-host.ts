@@ -5,7 +5,15 @@ import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
 import { setImmediate } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
-import { PlayerClient, protocol, type Connection, type ConnectionHandler } from "../src/index.js";
+import {
+  getBlockIndex,
+  PlayerClient,
+  protocol,
+  type Connection,
+  type ConnectionHandler,
+  type Position,
+  type Slots,
+} from "../src/index.js";
 
 const timers = new Map<number, () => void>();
 const handlers: (ConnectionHandler | undefined)[] = [];
@@ -54,6 +62,42 @@ function startClient(token: string): void {
   clients.push(client);
 }
 
+function countItems(slots: Slots = []): number {
+  return slots.reduce((total, items) => total + (items?.count ?? 0), 0);
+}
+
+function runViewCommand(command: string | undefined, client: PlayerClient, position: Position): void {
+  const { view } = client;
+  const { x, y, z } = position;
+  switch (command) {
+    case "set-radius":
+      client.setViewRadius(x);
+      return;
+    case "open-container":
+      client.openContainer(position);
+      return;
+    case "close-container":
+      client.closeContainer(position);
+      return;
+    case "read-block": {
+      const blockType = view.findChunk(x >> 4, z >> 4)?.blocks[getBlockIndex(x, y, z)];
+      addEvent("part", view.getChunkStatus(x >> 4, z >> 4), blockType ?? 0);
+      return;
+    }
+    case "read-container":
+      addEvent("part", view.getContainerStatus(position), countItems(view.findContainer(position)?.slots));
+      return;
+    case "read-inventory":
+      addEvent("part", view.getInventoryStatus(), countItems(view.inventory));
+      return;
+    case "read-view":
+      addEvent("part", view.hasStaleParts() ? "stale" : "current", 0);
+      return;
+    default:
+      throw new Error(`unknown command: command=${command}`);
+  }
+}
+
 function runCommand([command, first = "", second = "", third = "", fourth = ""]: string[]): void {
   switch (command) {
     case "start":
@@ -74,8 +118,11 @@ function runCommand([command, first = "", second = "", third = "", fourth = ""]:
         ?.submitEdit({ actionId: Number(third), payload: Buffer.from(fourth, "base64") })
         .then(({ status, reason }) => addEvent("result", second, status, reason));
       return;
-    default:
-      throw new Error(`unknown command: command=${command}`);
+    default: {
+      const client = clients[Number(first)];
+      assert.ok(client, `unknown client: command=${command} clientIndex=${first}`);
+      runViewCommand(command, client, { x: Number(second), y: Number(third), z: Number(fourth) });
+    }
   }
 }
 

@@ -107,6 +107,26 @@ public final class PredictedView implements ClientListener, VisibleWorld {
     }
 
     @Override
+    public PartStatus getChunkStatus(int chunkX, int chunkZ) {
+        return confirmed.getChunkStatus(chunkX, chunkZ);
+    }
+
+    @Override
+    public PartStatus getContainerStatus(Position position) {
+        return confirmed.getContainerStatus(position);
+    }
+
+    @Override
+    public PartStatus getInventoryStatus() {
+        return confirmed.getInventoryStatus();
+    }
+
+    @Override
+    public boolean hasStaleParts() {
+        return confirmed.hasStaleParts();
+    }
+
+    @Override
     public long getPlayerId() {
         return confirmed.getPlayerId();
     }

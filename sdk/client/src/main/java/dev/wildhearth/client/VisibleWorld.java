@@ -36,6 +36,23 @@ public interface VisibleWorld {
         return OptionalLong.empty();
     }
 
+    default PartStatus getChunkStatus(int chunkX, int chunkZ) {
+        return getChunkVersion(chunkX, chunkZ).isPresent() ? PartStatus.CURRENT : PartStatus.ABSENT;
+    }
+
+    default PartStatus getContainerStatus(Position position) {
+        return getContainer(position).isPresent() ? PartStatus.CURRENT : PartStatus.ABSENT;
+    }
+
+    default PartStatus getInventoryStatus() {
+        return getInventory().isEmpty() ? PartStatus.ABSENT : PartStatus.CURRENT;
+    }
+
+    /** Returns whether a chunk, a container or the inventory is {@link PartStatus#STALE}. */
+    default boolean hasStaleParts() {
+        return false;
+    }
+
     /** Returns the player's id, or 0 before the first login. */
     default long getPlayerId() {
         return 0;

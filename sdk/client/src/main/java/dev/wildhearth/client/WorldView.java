@@ -77,6 +77,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
     private final Map<Long, Position> nearbyPlayers = new LinkedHashMap<>();
     private GameContent content = GameContent.EMPTY;
     private final Map<Long, Appearance> appearances = new HashMap<>();
+    private final ViewStatuses statuses = new ViewStatuses(containers::containsKey);
     private int worldSideBlocks;
     private long playerId;
 
@@ -123,6 +124,26 @@ public final class WorldView implements ClientListener, VisibleWorld {
     public OptionalLong getChunkVersion(int chunkX, int chunkZ) {
         ChunkView chunk = findChunk(chunkX, chunkZ);
         return chunk == null ? OptionalLong.empty() : OptionalLong.of(chunk.version);
+    }
+
+    @Override
+    public PartStatus getChunkStatus(int chunkX, int chunkZ) {
+        return statuses.getStatus(new ViewPart.Blocks(chunkX, chunkZ));
+    }
+
+    @Override
+    public PartStatus getContainerStatus(Position position) {
+        return statuses.getStatus(new ViewPart.Container(position));
+    }
+
+    @Override
+    public PartStatus getInventoryStatus() {
+        return statuses.getStatus(ViewPart.INVENTORY);
+    }
+
+    @Override
+    public boolean hasStaleParts() {
+        return statuses.hasStaleParts();
     }
 
     public int getLoadedChunkCount() {
@@ -196,6 +217,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
         }
         frame.getContainerUpdatesList().forEach(this::applyContainerUpdate);
         frame.getPlayerUpdatesList().forEach(this::applyPlayerUpdate);
+        statuses.applyFrame(frame);
         frame.getNearbyPlayers().getRemovedPlayerIdsList().forEach(nearbyPlayers::remove);
         frame.getNearbyPlayers().getRemovedPlayerIdsList().forEach(appearances::remove);
         frame.getNearbyPlayers().getMovedPlayersList().forEach(player -> {
@@ -222,6 +244,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
         openContainers.remove(position);
         containers.remove(position);
         containerVersions.remove(position);
+        statuses.removePart(new ViewPart.Container(position));
     }
 
     /** The next gateway does not know which players the previous one announced. */

@@ -172,7 +172,7 @@ final class FrameSender {
         }
         link.startFlush(nowNanos);
         int replyBytes = frame.getSizeBytes();
-        viewer.writeChanges(frame, queuedBytes, link, nowNanos);
+        viewer.writeChanges(frame, queuedBytes, link);
         if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE && link.getChangeCapacity() > 0) {
             presence.writeUpdate(frame);
         }

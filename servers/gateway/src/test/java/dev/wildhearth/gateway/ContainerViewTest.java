@@ -99,20 +99,15 @@ class ContainerViewTest {
     }
 
     @Test
-    void delaysInventoryByOneFlushForUnavailableContainer() {
+    void doesNotDelayInventoryForUnavailableContainer() {
         setOwner(SPAWN, ContainerSpec.NO_OWNER);
         openContainer(SPAWN);
         fixture.viewSources.get(0).maxChunkPosition = fixture.log.getPosition();
 
         setInventoryCount(1);
-        fixture.runMillis(100);
-        assertThat(client.received.getPlayerUpdatesCount()).isEqualTo(1);
-        fixture.runMillis(40);
-        assertThat(client.received.getPlayerUpdatesCount()).isEqualTo(2);
-
-        setInventoryCount(2);
         fixture.runMillis(80);
-        assertThat(client.received.getPlayerUpdatesCount()).isEqualTo(3);
+
+        assertThat(client.received.getPlayerUpdatesCount()).isEqualTo(2);
     }
 
     private void setInventoryCount(int itemCount) {

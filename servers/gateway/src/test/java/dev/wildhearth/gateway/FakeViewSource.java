@@ -7,6 +7,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,12 +24,17 @@ final class FakeViewSource implements ViewSource {
     int chunkSnapshotCount;
 
     private final FakeLog log;
+    private final WorldSettings world;
     private final Map<ResourceId, LongConsumer> uneditedCallbacks = new LinkedHashMap<>();
     private final Listener listener;
     private final Map<ResourceId, Long> requestedPositions = new LinkedHashMap<>();
     private final Map<ResourceId, Long> watermarks = new LinkedHashMap<>();
 
-    FakeViewSource(EventLoop loop, FakeLog log, Listener listener) {
+    /** Derived from {@link #watermarks} on demand, and cleared when those change. */
+    private final Map<Integer, Long> partitionWatermarks = new LinkedHashMap<>();
+
+    FakeViewSource(EventLoop loop, FakeLog log, WorldSettings world, Listener listener) {
+        this.world = world;
         this.log = log;
         this.listener = listener;
         loop.scheduleRepeating(Duration.ofMillis(5), this::deliverEvents);
@@ -59,11 +65,21 @@ final class FakeViewSource implements ViewSource {
     public void unsubscribe(ResourceId resourceId) {
         requestedPositions.remove(resourceId);
         watermarks.remove(resourceId);
+        partitionWatermarks.clear();
     }
 
     @Override
     public long getWatermark(ResourceId resourceId) {
         return watermarks.get(resourceId);
+    }
+
+    @Override
+    public long getPartitionWatermark(int partition) {
+        if (partitionWatermarks.isEmpty()) {
+            watermarks.forEach(
+                    (id, watermark) -> partitionWatermarks.merge(world.getPartition(id), watermark, Math::min));
+        }
+        return partitionWatermarks.getOrDefault(partition, Long.MAX_VALUE);
     }
 
     @Override
@@ -99,6 +115,7 @@ final class FakeViewSource implements ViewSource {
             }
         }
         watermarks.replaceAll((resourceId, watermark) -> Math.max(watermark, getVisiblePosition(resourceId)));
+        partitionWatermarks.clear();
         listener.onWatermarkAdvanced();
     }
 }

@@ -61,7 +61,7 @@ final class GatewayFixture {
             NodeContext context =
                     simulation.addNode(new NodeId(Role.GATEWAY, index)).start();
             Function<ViewSource.Listener, ViewSource> sourceFactory = listener -> {
-                viewSources.add(new FakeViewSource(context.loop(), log, listener));
+                viewSources.add(new FakeViewSource(context.loop(), log, world, listener));
                 return viewSources.getLast();
             };
             gateways.add(new Gateway(

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** The real SDK behind a {@link ShapedLink}. It measures its replies and its traffic, and checks what it is shown. */
 final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, ClientListener {
@@ -60,10 +61,12 @@ final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, Client
     }
 
     /** Starts a new instance of the SDK, as a start of the application does. */
-    ShapedPlayer logIn(ClientSettings settings) {
+    ShapedPlayer logIn(ClientSettings settings, ClientListener... furtherListeners) {
         view.received = ServerFrame.newBuilder();
         view.chunks.clear();
-        client = new WildhearthClient(this, this, fixture.simulation.getRandom(), () -> token, settings, this);
+        ClientListener[] listeners =
+                Stream.concat(Stream.of(this), Stream.of(furtherListeners)).toArray(ClientListener[]::new);
+        client = new WildhearthClient(this, this, fixture.simulation.getRandom(), () -> token, settings, listeners);
         client.start();
         fixture.waitUntil(client::isConnected);
         return this;

@@ -122,7 +122,7 @@ final class BrokenAssemblies {
                             source.unsubscribe((ResourceId) arguments[0]);
                             source.subscribe((ResourceId) arguments[0], (long) arguments[1]);
                         });
-                return Proxies.replaceVoidMethod(
+                return Proxies.replaceMethod(
                         ViewSource.class,
                         withoutVersion,
                         "offerEdit",
@@ -159,7 +159,7 @@ final class BrokenAssemblies {
     }
 
     private interface OfferReplacement {
-        void offerEdit(ViewSource source, List<CommittedDelta> deltas, long position);
+        boolean offerEdit(ViewSource source, List<CommittedDelta> deltas, long position);
     }
 
     @SuppressWarnings("unchecked")
@@ -169,7 +169,7 @@ final class BrokenAssemblies {
             @Override
             protected ViewSource createViewSource(ViewSource.Listener listener) {
                 ViewSource source = super.createViewSource(listener);
-                return Proxies.replaceVoidMethod(
+                return Proxies.replaceMethod(
                         ViewSource.class,
                         source,
                         "offerEdit",
@@ -212,6 +212,11 @@ final class BrokenAssemblies {
         @Override
         public long getWatermark(ResourceId resourceId) {
             return resourceId.isChunk() ? Long.MAX_VALUE : source.getWatermark(resourceId);
+        }
+
+        @Override
+        public long getPartitionWatermark(int partition) {
+            return source.getPartitionWatermark(partition);
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.wildhearth.simulator;
 
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.PartStatus;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
@@ -14,6 +15,27 @@ interface SdkDriver {
         /** Starts a login. {@code onFrame} receives each frame that the SDK has applied. */
         SdkDriver startClient(PlayerTransport host, Transport transport, String token, Consumer<ServerFrame> onFrame);
     }
+
+    /** {@code value} is a block's type or the item count of all slots, and 0 for an absent part. */
+    record PartState(PartStatus status, int value) {
+        boolean isCurrent() {
+            return status == PartStatus.CURRENT;
+        }
+    }
+
+    void setViewRadius(int radiusChunks);
+
+    void openContainer(Position position);
+
+    void closeContainer(Position position);
+
+    PartState readBlock(Position position);
+
+    PartState readContainer(Position position);
+
+    PartState readInventory();
+
+    boolean hasStaleParts();
 
     void moveTo(Position position);
 

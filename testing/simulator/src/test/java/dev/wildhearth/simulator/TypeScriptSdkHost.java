@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.PartStatus;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Position;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -37,6 +39,9 @@ final class TypeScriptSdkHost implements SdkDriver.Factory, AutoCloseable {
     private final List<Client> clients = new ArrayList<>();
     private final List<Transport.Connection> connections = new ArrayList<>();
     private final List<Consumer<EditResult>> callbacks = new ArrayList<>();
+
+    /** The answer to the last read. */
+    private SdkDriver.PartState partState;
 
     TypeScriptSdkHost(Simulation simulation) throws IOException {
         this.simulation = simulation;
@@ -107,6 +112,9 @@ final class TypeScriptSdkHost implements SdkDriver.Factory, AutoCloseable {
                 clients.get(Integer.parseInt(fields[1]))
                         .frameConsumer
                         .accept(ServerFrame.parseFrom(Base64.getDecoder().decode(fields[2])));
+            case "part" ->
+                partState = new SdkDriver.PartState(
+                        PartStatus.valueOf(fields[1].toUpperCase(Locale.ROOT)), Integer.parseInt(fields[2]));
             case "result" ->
                 callbacks
                         .get(Integer.parseInt(fields[1]))
@@ -130,8 +138,51 @@ final class TypeScriptSdkHost implements SdkDriver.Factory, AutoCloseable {
         }
 
         @Override
+        public void setViewRadius(int radiusChunks) {
+            runCommand("set-radius", clientIndex, radiusChunks);
+        }
+
+        @Override
+        public void openContainer(Position position) {
+            runPositionCommand("open-container", position);
+        }
+
+        @Override
+        public void closeContainer(Position position) {
+            runPositionCommand("close-container", position);
+        }
+
+        @Override
+        public PartState readBlock(Position position) {
+            runPositionCommand("read-block", position);
+            return partState;
+        }
+
+        @Override
+        public PartState readContainer(Position position) {
+            runPositionCommand("read-container", position);
+            return partState;
+        }
+
+        @Override
+        public PartState readInventory() {
+            runCommand("read-inventory", clientIndex);
+            return partState;
+        }
+
+        @Override
+        public boolean hasStaleParts() {
+            runCommand("read-view", clientIndex);
+            return !partState.isCurrent();
+        }
+
+        @Override
         public void moveTo(Position position) {
-            runCommand("move", clientIndex, position.getX(), position.getY(), position.getZ());
+            runPositionCommand("move", position);
+        }
+
+        private void runPositionCommand(String command, Position position) {
+            runCommand(command, clientIndex, position.getX(), position.getY(), position.getZ());
         }
 
         @Override

@@ -110,11 +110,11 @@ public final class StoreViewClient implements ViewSource {
     }
 
     @Override
-    public void offerEdit(List<CommittedDelta> deltas, long position) {
+    public boolean offerEdit(List<CommittedDelta> deltas, long position) {
         for (CommittedDelta committed : deltas) {
             if (getRoute(committed.delta().resourceId()).mustWaitForStore(committed)) {
                 refusedOffers.increment();
-                return;
+                return false;
             }
         }
         for (CommittedDelta committed : deltas) {
@@ -122,6 +122,12 @@ public final class StoreViewClient implements ViewSource {
                 earlyDeltas.increment();
             }
         }
+        return true;
+    }
+
+    @Override
+    public void replaceContents(ResourceId resourceId) {
+        prepareRoute(resourceId).replaceContents(resourceId);
     }
 
     @Override
@@ -133,6 +139,11 @@ public final class StoreViewClient implements ViewSource {
     @Override
     public long getWatermark(ResourceId resourceId) {
         return getRoute(resourceId).getWatermark(resourceId);
+    }
+
+    @Override
+    public long getPartitionWatermark(int partition) {
+        return routes.get(partition).getMinWatermark();
     }
 
     @Override

@@ -50,6 +50,15 @@ final class ViewRoute {
     /** The subscriptions that are neither active nor suspended. */
     private int inactiveCount;
 
+    /** The subscriptions that have had their first event. */
+    private int startedCount;
+
+    /** Those of them for which {@link #watermark} does not hold. */
+    private int interruptedCount;
+
+    /** A lower bound on the watermarks of the interrupted subscriptions. */
+    private long interruptedWatermark;
+
     private double recentDeltaCount;
 
     /** Whether a player record has been requested since the last snapshot of one. */
@@ -67,6 +76,9 @@ final class ViewRoute {
 
         /** Whether only the current store has said that nothing was missed. The watermark waits meanwhile. */
         boolean isUnconfirmed;
+
+        boolean isStarted;
+        boolean isInterrupted;
 
         @Nullable
         ViewConfirmation confirmation;
@@ -172,6 +184,8 @@ final class ViewRoute {
         }
         cancelConfirmation(subscription);
         inactiveCount -= subscription.isActive || subscription.isSuspended ? 0 : 1;
+        startedCount -= subscription.isStarted ? 1 : 0;
+        interruptedCount -= subscription.isInterrupted ? 1 : 0;
         if (link != null) {
             link.queueCommand(new ViewProtocol.Unsubscribe(resourceId));
         }
@@ -180,6 +194,16 @@ final class ViewRoute {
     long getWatermark(ResourceId resourceId) {
         Subscription subscription = subscriptions.get(resourceId.value());
         return subscription == null ? 0 : computeWatermark(subscription);
+    }
+
+    long getMinWatermark() {
+        if (startedCount == 0) {
+            return Long.MAX_VALUE;
+        }
+        if (interruptedCount == 0) {
+            return watermark;
+        }
+        return interruptedCount == startedCount ? interruptedWatermark : Math.min(watermark, interruptedWatermark);
     }
 
     /** Moves all subscriptions to {@code newLink}, which sends snapshots only of resources that have changed. */
@@ -213,6 +237,7 @@ final class ViewRoute {
         if (subscription == null) {
             return;
         }
+        includeAnswerPosition(snapshot.position());
         var confirmation = new ViewConfirmation();
         subscription.confirmation = confirmation;
         if (!subscription.isActive) {
@@ -270,6 +295,7 @@ final class ViewRoute {
         if (nextVersion - 1 > storeVersion) {
             subscription.offeredVersion = nextVersion - 1;
         }
+        startSubscription(subscription);
         listener.onSnapshot(snapshot.image(), snapshot.position());
     }
 
@@ -293,6 +319,10 @@ final class ViewRoute {
         }
     }
 
+    void replaceContents(ResourceId resourceId) {
+        replaceContents(resourceId, subscriptions.get(resourceId.value()));
+    }
+
     private void replaceContents(ResourceId resourceId, Subscription subscription) {
         reportMismatch();
         deactivate(subscription);
@@ -306,7 +336,9 @@ final class ViewRoute {
     }
 
     private void reportMismatch() {
-        requireNonNull(link).queueCommand(new ViewProtocol.ReportMismatch(partition));
+        if (link != null) {
+            link.queueCommand(new ViewProtocol.ReportMismatch(partition));
+        }
     }
 
     /** The store may have an old row. Contents that were confirmed before stay in use while a majority checks that. */
@@ -315,6 +347,7 @@ final class ViewRoute {
         if (subscription == null) {
             return;
         }
+        includeAnswerPosition(resumed.position());
         var confirmation = new ViewConfirmation();
         subscription.confirmation = confirmation;
         LongConsumer onUnedited = subscription.onUnedited;
@@ -323,6 +356,7 @@ final class ViewRoute {
             activate(subscription, resumed.position());
             subscription.watermark = confirmedWatermark;
             subscription.isUnconfirmed = true;
+            updateInterruption(subscription);
         } else {
             suspendSubscription(subscription);
         }
@@ -343,9 +377,11 @@ final class ViewRoute {
                     } else if (onUnedited == null) {
                         subscription.isUnconfirmed = false;
                         subscription.watermark = resumed.position();
+                        updateInterruption(subscription);
                     } else {
                         activate(subscription, resumed.position());
                         subscription.onUnedited = null;
+                        startSubscription(subscription);
                         onUnedited.accept(resumed.position());
                         confirmation.deltas.forEach(
                                 buffered -> handleDelta(source, buffered.delta(), buffered.position()));
@@ -361,6 +397,7 @@ final class ViewRoute {
         if (subscription.isActive && subscription.isUnconfirmed && !subscription.awaitsSnapshot) {
             // A store forwards no delta that does not fit its version.
             subscription.isUnconfirmed = false;
+            updateInterruption(subscription);
             cancelConfirmation(subscription);
         }
         if (subscription.confirmation != null && !subscription.confirmation.tryAddDelta(delta, position)) {
@@ -436,6 +473,7 @@ final class ViewRoute {
         subscription.isActive = true;
         subscription.minPosition = position;
         subscription.watermark = position;
+        updateInterruption(subscription);
     }
 
     private void deactivate(Subscription subscription) {
@@ -443,6 +481,28 @@ final class ViewRoute {
         subscription.minPosition = Math.max(subscription.minPosition, subscription.watermark);
         inactiveCount += subscription.isActive ? 1 : 0;
         subscription.isActive = false;
+        updateInterruption(subscription);
+    }
+
+    /** An answer follows all deltas up to its position. An idle store sends no watermark that it has sent before. */
+    private void includeAnswerPosition(long position) {
+        watermark = Math.max(watermark, position);
+    }
+
+    private void startSubscription(Subscription subscription) {
+        startedCount += subscription.isStarted ? 0 : 1;
+        subscription.isStarted = true;
+    }
+
+    private void updateInterruption(Subscription subscription) {
+        boolean isInterrupted = subscription.isStarted && (!subscription.isActive || subscription.isUnconfirmed);
+        if (isInterrupted) {
+            interruptedWatermark = interruptedCount == 0
+                    ? subscription.watermark
+                    : Math.min(interruptedWatermark, subscription.watermark);
+        }
+        interruptedCount += (isInterrupted ? 1 : 0) - (subscription.isInterrupted ? 1 : 0);
+        subscription.isInterrupted = isInterrupted;
     }
 
     private long computeWatermark(Subscription subscription) {

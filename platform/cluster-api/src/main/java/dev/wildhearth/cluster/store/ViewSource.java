@@ -61,14 +61,29 @@ public interface ViewSource {
      * Delivers the deltas of one edit that is committed at or before {@code position}, unless one of them does not
      * continue its subscription, in which case half of the edit would show until the store has caught up. The store's
      * copies of delivered deltas are dropped, and no older snapshot follows. No watermark changes.
+     *
+     * @return whether the listener now has all of the edit's deltas that it needs
      */
-    default void offerEdit(List<CommittedDelta> deltas, long position) {}
+    default boolean offerEdit(List<CommittedDelta> deltas, long position) {
+        return false;
+    }
+
+    /** Does what a false {@link Listener#canApplyDelta} does, for a delta that was validated after its delivery. */
+    default void replaceContents(ResourceId resourceId) {
+        subscribe(resourceId, 0);
+    }
 
     /** Ends a subscription. No further event of it is delivered. */
     void unsubscribe(ResourceId resourceId);
 
     /** Returns the position up to which all changes have been delivered, for a resource that has had its snapshot. */
     long getWatermark(ResourceId resourceId);
+
+    /**
+     * Returns a lower bound on {@link #getWatermark} for the resources of {@code partition}, or {@link Long#MAX_VALUE}
+     * if none has had its first event.
+     */
+    long getPartitionWatermark(int partition);
 
     default StoreReachability computeReachability() {
         return StoreReachability.COMPLETE;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,6 @@ final class ChangeLog<T> {
 
     /** Whole fields of a frame that follow the change at {@code offset}. */
     private record Attachment(long offset, byte[] fields) {}
-
-    private record IndexedChange(long offset, ItemChange change) {}
 
     private final T subject;
 
@@ -55,9 +52,6 @@ final class ChangeLog<T> {
     private @Nullable List<Attachment> attachments;
 
     private int attachmentBytes;
-
-    /** The retained changes of a container or inventory. Allocated with the first one. */
-    private @Nullable List<IndexedChange> itemChanges;
 
     ChangeLog(T subject) {
         this.subject = subject;
@@ -88,18 +82,6 @@ final class ChangeLog<T> {
         System.arraycopy(trailer, 0, buffer, size, trailer.length);
         trailerSize = trailer.length;
         position = logPosition;
-    }
-
-    /** Like {@link #append}, for a nonempty change that {@link #tryReadItemChanges} returns. */
-    void appendItemChange(ItemChange change) {
-        long previousStartOffset = startOffset;
-        append(change.trailer(), change.fields(), change.position());
-        if (itemChanges == null) {
-            itemChanges = new ArrayList<>(2);
-        } else if (startOffset != previousStartOffset) {
-            itemChanges.removeIf(indexed -> indexed.offset() < startOffset);
-        }
-        itemChanges.add(new IndexedChange(startOffset + size - change.fields().length, change));
     }
 
     /** Like {@link #append}, for nonempty {@code changes} whose readers also get the encoded frame {@code fields}. */
@@ -165,19 +147,6 @@ final class ChangeLog<T> {
         return true;
     }
 
-    /** Like {@link #tryWriteChanges}, but passes each change to {@code sink}. */
-    boolean tryReadItemChanges(long offset, Consumer<ItemChange> sink) {
-        if (offset < startOffset) {
-            return false;
-        }
-        for (IndexedChange indexed : requireNonNull(itemChanges)) {
-            if (indexed.offset() >= offset) {
-                sink.accept(indexed.change());
-            }
-        }
-        return true;
-    }
-
     private void notifyReaders() {
         for (int index = 0; index < currentReaderCount; index++) {
             requireNonNull(currentReaders[index]).onFirstChange(this, startOffset + size);
@@ -193,6 +162,5 @@ final class ChangeLog<T> {
         buffer = EMPTY;
         attachments = null;
         attachmentBytes = 0;
-        itemChanges = null;
     }
 }

@@ -63,19 +63,22 @@ final class ChangeReader<T> {
         offsets[changedCount++] = offset;
     }
 
-    /** Moves all unsent changes of containers or inventories to {@code queue}, or drops them if {@code isCongested}. */
-    void drainChanges(ItemChangeQueue queue, boolean isCongested, long nowNanos) {
+    void forEachUnsentSubject(Consumer<T> consumer) {
         for (int index = 0; index < changedCount; index++) {
-            ChangeLog<T> log = requireNonNull(changedLogs[index]);
-            boolean isRead = !isCongested
-                    && log.tryReadItemChanges(
-                            offsets[index], change -> queue.addChange(log, frameFieldNumber, change, nowNanos));
-            if (!isRead) {
-                queue.removePart(log);
-            }
-            finishRead(log, isRead);
+            consumer.accept(requireNonNull(changedLogs[index]).getSubject());
         }
-        removeChangedLogs(0, changedCount);
+    }
+
+    /** Writes all unsent changes, or drops them if {@code isCongested}. */
+    void drainChanges(FrameBuilder frame, boolean isCongested) {
+        if (isCongested) {
+            for (int index = 0; index < changedCount; index++) {
+                finishRead(requireNonNull(changedLogs[index]), false);
+            }
+            removeChangedLogs(0, changedCount);
+        } else if (changedCount > 0) {
+            writeChanges(frame, Long.MAX_VALUE);
+        }
     }
 
     /**

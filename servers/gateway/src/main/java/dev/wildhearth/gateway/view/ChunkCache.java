@@ -26,6 +26,7 @@ final class ChunkCache {
     private static final long FETCH_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final EventLoop loop;
+    private final EditSequencer sequencer;
     private final ViewSource source;
     private final ViewHistory history;
     private final WorldSettings world;
@@ -44,10 +45,15 @@ final class ChunkCache {
     private int outstandingFetchCount;
 
     ChunkCache(
-            NodeContext context, ViewSettings settings, WorldSettings world, ViewSource source, ViewHistory history) {
+            NodeContext context,
+            ViewSettings settings,
+            WorldSettings world,
+            EditSequencer sequencer,
+            ViewHistory history) {
         this.history = history;
         this.loop = context.loop();
-        this.source = source;
+        this.sequencer = sequencer;
+        source = sequencer.getSource();
         this.world = world;
         contents = new ContentCache(settings.cacheBytes(), context.metrics());
         positionFloors = new long[world.partitionCount()];
@@ -73,7 +79,7 @@ final class ChunkCache {
         entries.remove(entry.chunkId.value());
         entryGauge.set(entries.size());
         if (entry.isSubscribed) {
-            source.unsubscribe(entry.chunkId);
+            sequencer.unsubscribe(entry.chunkId);
             finishFetch(entry);
             contents.evictContents(entry);
             int partition = world.getPartition(entry.chunkId);
@@ -85,7 +91,12 @@ final class ChunkCache {
     boolean hasReached(ChunkEntry entry, long minPosition) {
         return entry.getBlockVersion() != ChunkEntry.UNKNOWN_VERSION
                 && !history.hasDecisionAfter(entry.chunkId, entry.seenDecisionCount)
-                && source.getWatermark(entry.chunkId) >= minPosition;
+                && sequencer.getWatermark(entry.chunkId) >= minPosition;
+    }
+
+    /** See {@link EditSequencer#isSettled}. */
+    boolean isSettled(ChunkEntry entry) {
+        return sequencer.isSettled(entry.chunkId, entry.settlePosition);
     }
 
     @Nullable
@@ -113,6 +124,7 @@ final class ChunkCache {
         if (clientVersion == 0 && !entry.isSubscribed) {
             source.subscribeToEditedBlocks(entry.chunkId, registerFetch(entry), position -> {
                 finishFetch(entry);
+                entry.settlePosition = sequencer.getFrontier().recordPosition(position);
                 entry.confirmUnedited(position);
             });
         } else if (clientVersion != entry.getBlockVersion()) {
@@ -120,11 +132,12 @@ final class ChunkCache {
         }
     }
 
-    /** Like {@link #fetchContents}, for contents that include the containers. */
+    /** Like {@link #fetchContents}, for contents that include the containers. Repeat it until they are cached. */
     void fetchContainers(ChunkEntry entry, ViewAllowance allowance) {
         if (entry.needsContainers) {
             fetchContents(entry, allowance);
-        } else {
+        } else if (!sequencer.hasQueuedSnapshot(entry.chunkId)) {
+            // A queued snapshot has no containers, and would be taken for the answer.
             entry.needsContainers = true;
             finishFetch(entry);
             startFetch(entry, allowance);
@@ -137,11 +150,13 @@ final class ChunkCache {
         outstandingFetchCount++;
         fetchCounter.increment();
         entry.fetchPeriod = fetchPeriod;
-        if (!entry.isSubscribed) {
-            entry.isSubscribed = true;
-            entry.seenDecisionCount = history.getDecisionCount();
+        if (entry.isSubscribed) {
+            // It started at the floor of its time. A higher position would interrupt the deltas of its viewers.
+            return entry.getPosition();
         }
-        return Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]);
+        entry.isSubscribed = true;
+        entry.seenDecisionCount = history.getDecisionCount();
+        return positionFloors[world.getPartition(entry.chunkId)];
     }
 
     private void startFetch(ChunkEntry entry, ViewAllowance allowance) {
@@ -158,6 +173,7 @@ final class ChunkCache {
         ChunkEntry entry = entries.get(image.resourceId().value());
         finishFetch(entry);
         ResourceImage.BlockState state = image.readBlockState();
+        entry.settlePosition = sequencer.getFrontier().recordPosition(position);
         entry.applySnapshot(state, position);
         contents.putContents(entry, image, state.blockChanges());
     }
@@ -167,12 +183,6 @@ final class ChunkCache {
     Chunk findChunk(ResourceId chunkId) {
         ChunkContents cached = entries.get(chunkId.value()).contents;
         return cached != null && cached.hasContainers() ? cached.getChunk() : null;
-    }
-
-    /** Returns whether the containers of {@code delta}'s chunk are subscribed, and do not include it yet. */
-    boolean awaitsContainerDelta(ResourceDelta delta) {
-        ChunkEntry entry = entries.get(delta.resourceId().value());
-        return entry != null && entry.needsContainers && entry.getVersion() < delta.version();
     }
 
     void discardVersions(ResourceId chunkId) {

@@ -47,6 +47,9 @@ final class ChunkEntry {
     /** The decisions that precede the subscription, or the last replacement of its contents. */
     long seenDecisionCount;
 
+    /** See {@link EditSequencer#isSettled}. */
+    long settlePosition;
+
     /** Until a player opens a container, only the blocks are subscribed. */
     boolean needsContainers;
 
@@ -150,7 +153,7 @@ final class ChunkEntry {
                 dataFields = dataFields == null ? new ByteWriter() : dataFields;
                 dataFields.writeRaw(field, 0, field.length);
             } else if (containerLogs != null) {
-                publishContainerChange(containerLogs, mutation, delta.cause(), logPosition);
+                publishContainerChange(containerLogs, mutation, logPosition);
             }
         }
         if (blocks != null) {
@@ -202,10 +205,7 @@ final class ChunkEntry {
     }
 
     private void publishContainerChange(
-            Int2ObjectMap<ChangeLog<BlockPosition>> logs,
-            Mutation mutation,
-            ResourceDelta.Cause cause,
-            long logPosition) {
+            Int2ObjectMap<ChangeLog<BlockPosition>> logs, Mutation mutation, long logPosition) {
         if (mutation instanceof Mutation.SetSlot(int containerKey, int slotIndex, ItemStack stack)) {
             ChangeLog<BlockPosition> log = logs.get(containerKey);
             if (log != null && log.hasReaders()) {
@@ -216,7 +216,7 @@ final class ChunkEntry {
                 ContainerUpdate change = ContainerUpdate.newBuilder()
                         .addSlots(WireValues.toSlot(slotIndex, stack))
                         .build();
-                log.appendItemChange(new ItemChange(header.toByteArray(), change.toByteArray(), logPosition, cause));
+                log.append(header.toByteArray(), change.toByteArray(), logPosition);
             }
         } else if (mutation instanceof Mutation.SetContainer change && logs.containsKey(change.containerKey())) {
             // Readers open the container again, which checks its existence and owner.

@@ -6,6 +6,7 @@ import dev.wildhearth.protocol.CachedChunks;
 import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.PartStatuses;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.ResourceId;
@@ -46,6 +47,7 @@ final class ChunkView {
     private final boolean hasPackedDeltas;
     private final ChangeReader<ChunkEntry> reader;
     private final AreaReporter areaReporter;
+    private final StatusReporter statuses;
 
     /** A subset of the synchronized chunks. */
     private final UnconfirmedParts<ChunkEntry> unconfirmedChunks = new UnconfirmedParts<>();
@@ -64,6 +66,10 @@ final class ChunkView {
     private long[] clientVersions = {};
 
     private BitSet synchronizedCells = new BitSet();
+
+    /** The chunks that the client has last been told are current. All are in the view. */
+    private BitSet currentCells = new BitSet();
+
     private ChunkSquare view;
     private long minPosition;
     private long seenDecisionCount;
@@ -75,7 +81,9 @@ final class ChunkView {
             long minPosition,
             Predicate<ChunkEntry> mayShow,
             ViewAllowance allowance,
+            StatusReporter statuses,
             Runnable flushRequester) {
+        this.statuses = statuses;
         this.allowance = allowance;
         this.service = service;
         this.cache = service.getChunkCache();
@@ -98,6 +106,9 @@ final class ChunkView {
         for (ChunkVersion known : knownChunks) {
             if (!areDiscarded && retained.contains(known.getChunkX(), known.getChunkZ()) && known.getVersion() >= 0) {
                 clientVersions[getCell(known.getChunkX(), known.getChunkZ())] = known.getVersion();
+                if (!view.contains(known.getChunkX(), known.getChunkZ())) {
+                    statuses.addRetainedChunk(known.getChunkX(), known.getChunkZ());
+                }
             } else {
                 welcome.addUnloadedChunks(
                         ChunkVersion.newBuilder().setChunkX(known.getChunkX()).setChunkZ(known.getChunkZ()));
@@ -148,6 +159,23 @@ final class ChunkView {
         return reader.writeChanges(frame, maxBytes);
     }
 
+    /** Adds each chunk whose status the client does not know. A chunk with unsent changes is stale. */
+    void addStatusChanges(PartStatuses.Builder report, ViewFrontier frontier) {
+        var upToDateCells = (BitSet) synchronizedCells.clone();
+        reader.forEachUnsentSubject(
+                entry -> upToDateCells.clear(getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ())));
+        view.forEachChunk((chunkX, chunkZ) -> {
+            int cell = getCell(chunkX, chunkZ);
+            boolean isCurrent = upToDateCells.get(cell) && !frontier.isStale(ResourceId.ofChunk(chunkX, chunkZ));
+            if (isCurrent && !currentCells.get(cell)) {
+                report.addCurrentChunks(chunkX).addCurrentChunks(chunkZ);
+            } else if (!isCurrent && currentCells.get(cell)) {
+                report.addStaleChunks(chunkX).addStaleChunks(chunkZ);
+            }
+            currentCells.set(cell, isCurrent);
+        });
+    }
+
     boolean hasUnsentChanges() {
         return reader.hasUnsentChanges();
     }
@@ -161,6 +189,7 @@ final class ChunkView {
             return false;
         }
         ChunkSquare previouslyRetained = view.withMargin(MARGIN_CHUNKS);
+        ChunkSquare previousView = view;
         view = newView;
         ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
         previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
@@ -171,6 +200,8 @@ final class ChunkView {
             stopDeltas(cell);
             if (!retained.contains(chunkX, chunkZ)) {
                 unloadChunk(chunkX, chunkZ, frame);
+            } else if (previousView.contains(chunkX, chunkZ) && clientVersions[cell] != NO_COPY) {
+                statuses.addRetainedChunk(chunkX, chunkZ);
             }
         });
         if (retained.radius() != previouslyRetained.radius()) {
@@ -264,6 +295,7 @@ final class ChunkView {
             } else {
                 writeConfirmation(entry, frame);
                 writeBlockData(entry, frame, budget);
+                markCurrent(entry);
             }
             unconfirmedChunks.removePart(entry);
         }
@@ -283,6 +315,7 @@ final class ChunkView {
         int cell = getCell(chunkX, chunkZ);
         if (((clientVersions[cell] < 0 || entry.publicData != null) && !budget.hasRemaining())
                 || !cache.hasReached(entry, minPosition)
+                || !cache.isSettled(entry)
                 || !mayShow.test(entry)
                 || !tryCompareOffer(entry, cell)) {
             return false;
@@ -302,8 +335,15 @@ final class ChunkView {
         writeBlockData(entry, frame, budget);
         frame.includePosition(entry.getPosition());
         synchronizedCells.set(cell);
+        markCurrent(entry);
         reader.subscribe(entry.getBlockLog(hasPackedDeltas));
         return true;
+    }
+
+    /** Records the effect of a snapshot or confirmation on the chunk's status. */
+    private void markCurrent(ChunkEntry entry) {
+        currentCells.set(getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ()));
+        statuses.recordChunkSnapshot(entry.chunkId);
     }
 
     private void writeConfirmation(ChunkEntry entry, FrameBuilder frame) {
@@ -365,10 +405,13 @@ final class ChunkView {
         synchronizedCells.clear(cell);
         unconfirmedChunks.removePart(entry);
         clientVersions[cell] = OUTDATED_COPY;
+        statuses.requestChunkReport();
         service.getMetrics().resynchronizations().increment();
     }
 
+    /** The caller tells the client that the chunk is retained or unloaded. */
     private void stopDeltas(int cell) {
+        currentCells.clear(cell);
         if (synchronizedCells.get(cell)) {
             ChunkEntry entry = requireNonNull(entries[cell]);
             synchronizedCells.clear(cell);
@@ -402,6 +445,7 @@ final class ChunkView {
         clientVersions = new long[side * side];
         Arrays.fill(clientVersions, NO_COPY);
         synchronizedCells = new BitSet();
+        currentCells = new BitSet();
     }
 
     private void resizeCells(ChunkSquare previouslyRetained, ChunkSquare retained) {
@@ -409,6 +453,7 @@ final class ChunkView {
         @Nullable ChunkEntry[] previousEntries = entries;
         long[] previousVersions = clientVersions;
         BitSet previouslySynchronized = synchronizedCells;
+        BitSet previouslyCurrent = currentCells;
         allocateCells();
         previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
             if (retained.contains(chunkX, chunkZ)) {
@@ -417,6 +462,7 @@ final class ChunkView {
                 entries[cell] = previousEntries[previousCell];
                 clientVersions[cell] = previousVersions[previousCell];
                 synchronizedCells.set(cell, previouslySynchronized.get(previousCell));
+                currentCells.set(cell, previouslyCurrent.get(previousCell));
             }
         });
     }

@@ -8,7 +8,6 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Container;
-import dev.wildhearth.world.ResourceId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The containers that one connection has opened. Reach and ownership are checked before any contents are sent. */
 final class ContainerView {
@@ -27,9 +25,9 @@ final class ContainerView {
     private final Predicate<ChunkEntry> mayShow;
     private final ViewAllowance allowance;
     private final ChangeReader<BlockPosition> reader;
-    private final ItemChangeQueue queue;
+    private final StatusReporter statuses;
 
-    /** The chunk of every open container. Each key is either in {@code pendingPositions} or in {@code logs}. */
+    /** The chunk of every open container. Each key is in {@code pendingPositions}, in {@code logs} or in both. */
     private final Map<BlockPosition, ChunkEntry> entries = new LinkedHashMap<>();
 
     /** The containers that need a snapshot or a refusal. */
@@ -50,14 +48,15 @@ final class ContainerView {
             ChunkCache cache,
             Predicate<ChunkEntry> mayShow,
             ViewAllowance allowance,
-            ItemChangeQueue queue,
+            StatusReporter statuses,
             Runnable flushRequester) {
-        this.queue = queue;
+        this.statuses = statuses;
         this.cache = cache;
         this.mayShow = mayShow;
         this.allowance = allowance;
         reader = new ChangeReader<>(ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER, flushRequester, position -> {
             logs.remove(position);
+            statuses.requestContainerReport();
             unconfirmedContainers.removePart(position);
             pendingPositions.add(position);
         });
@@ -71,8 +70,7 @@ final class ContainerView {
             }
             entries.put(position, cache.retainEntry(position.getChunkId()));
         }
-        stopChanges(position);
-        pendingPositions.add(position);
+        requestSnapshot(position);
         minLogPositions.put(position, minLogPosition);
         return true;
     }
@@ -80,16 +78,8 @@ final class ContainerView {
     /** Makes a flush report each container once it includes {@code minLogPosition}, and so the given edit. */
     void reloadContainers(long minLogPosition, long sequenceNumber) {
         minLogPositions.replaceAll((_, previous) -> Math.max(previous, minLogPosition));
-        for (BlockPosition position : entries.keySet()) {
-            ChangeLog<BlockPosition> log = logs.get(position);
-            // The client assumes that a snapshot which follows the reply includes the edit.
-            if (log != null && queue.hasSnapshot(log)) {
-                stopChanges(position);
-                pendingPositions.add(position);
-            }
-        }
         entries.keySet().stream()
-                .filter(logs::containsKey)
+                .filter(position -> !pendingPositions.contains(position))
                 .forEach(position -> unconfirmedContainers.addPart(position, sequenceNumber));
     }
 
@@ -121,17 +111,16 @@ final class ContainerView {
     }
 
     boolean hasPendingContainers() {
-        return !pendingPositions.isEmpty() || !unconfirmedContainers.isEmpty() || queue.getSnapshotBytes() > 0;
+        return !pendingPositions.isEmpty() || !unconfirmedContainers.isEmpty();
     }
 
-    /** Returns the chunk of each container whose snapshot is sent or queued. */
-    Stream<ResourceId> streamShownChunks() {
-        return logs.keySet().stream().map(BlockPosition::getChunkId);
+    boolean receivesChanges(BlockPosition position) {
+        return logs.containsKey(position);
     }
 
-    /** Adds changes and snapshots to the queue, and writes refusals and confirmations. */
-    void writeUpdates(FrameBuilder frame, Actor actor, boolean isCongested, long nowNanos) {
-        reader.drainChanges(queue, isCongested, nowNanos);
+    /** Writes changes, snapshots, refusals and confirmations. */
+    void writeUpdates(FrameBuilder frame, Actor actor, boolean isCongested) {
+        reader.drainChanges(frame, isCongested);
         if (isCongested || !hasPendingContainers()) {
             return;
         }
@@ -141,13 +130,9 @@ final class ContainerView {
                 confirmContainer(position, frame);
             }
         }
-        if (queue.getSnapshotBytes() > 0) {
-            // Further snapshots would postpone the queued ones.
-            return;
-        }
         for (BlockPosition position : List.copyOf(pendingPositions)) {
-            if (frame.getSizeBytes() + queue.getSnapshotBytes() < sizeLimitBytes) {
-                answerOpenRequest(position, actor, frame, nowNanos);
+            if (frame.getSizeBytes() < sizeLimitBytes) {
+                answerOpenRequest(position, actor, frame);
             }
         }
     }
@@ -156,12 +141,11 @@ final class ContainerView {
         List.copyOf(entries.keySet()).forEach(this::closeContainer);
     }
 
-    /** All changes of the container must have been written or queued. */
+    /** All changes of the container must have been written. */
     private void confirmContainer(BlockPosition position, FrameBuilder frame) {
         ChunkEntry entry = requireNonNull(entries.get(position));
         long minLogPosition = requireNonNull(minLogPositions.get(position));
-        if (!cache.hasReached(entry, minLogPosition)
-                || queue.hasChangesUpTo(requireNonNull(logs.get(position)), minLogPosition)) {
+        if (!cache.hasReached(entry, minLogPosition)) {
             return;
         }
         ChunkEffect effect = ChunkEffect.newBuilder()
@@ -172,12 +156,17 @@ final class ContainerView {
         if (unconfirmedContainers.tryWriteEffects(position, effect, frame)) {
             unconfirmedContainers.removePart(position);
         } else {
-            stopChanges(position);
-            pendingPositions.add(position);
+            requestSnapshot(position);
         }
     }
 
-    private void answerOpenRequest(BlockPosition position, Actor actor, FrameBuilder frame, long nowNanos) {
+    /** Changes continue until the snapshot, so that the client's copy stays current. */
+    private void requestSnapshot(BlockPosition position) {
+        unconfirmedContainers.removePart(position);
+        pendingPositions.add(position);
+    }
+
+    private void answerOpenRequest(BlockPosition position, Actor actor, FrameBuilder frame) {
         if (!actor.canReach(position)) {
             writeRefusal(position, "the container is out of reach", frame);
             return;
@@ -193,7 +182,7 @@ final class ContainerView {
             cache.fetchContainers(entry, allowance);
             return;
         }
-        if (!mayShow.test(entry)) {
+        if (!cache.isSettled(entry) || !mayShow.test(entry)) {
             return;
         }
         frame.includePosition(entry.getPosition());
@@ -211,14 +200,10 @@ final class ContainerView {
                     .addAllSlots(WireValues.toOccupiedSlots(container));
             byte[] fields = snapshot.build().toByteArray();
             allowance.chargeBytes(fields.length);
+            frame.appendField(ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER, fields, 0, fields.length);
+            stopChanges(position);
+            statuses.recordContainerSnapshot(position);
             ChangeLog<BlockPosition> log = entry.getContainerLog(position);
-            // Another part may already show a later edit, whose change to this container has yet to arrive.
-            long snapshotPosition = Math.max(entry.getPosition(), queue.getHighestPosition());
-            queue.addChange(
-                    log,
-                    ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER,
-                    ItemChange.createSnapshot(fields, snapshotPosition),
-                    nowNanos);
             pendingPositions.remove(position);
             logs.put(position, log);
             reader.subscribe(log);
@@ -236,7 +221,7 @@ final class ContainerView {
         ChangeLog<BlockPosition> log = logs.remove(position);
         if (log != null) {
             reader.unsubscribe(log);
-            queue.removePart(log);
+            statuses.requestContainerReport();
             unconfirmedContainers.removePart(position);
         }
     }

@@ -3,7 +3,6 @@ package dev.wildhearth.gateway.view;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.edit.DeltaSummary;
-import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.EarlyEffect;
 import dev.wildhearth.protocol.EditReply;
@@ -18,7 +17,7 @@ import java.util.function.Consumer;
  * to its position are answered.
  */
 public final class EffectReporter {
-    private final ViewSource source;
+    private final EditSequencer sequencer;
     private final PlayerEntry player;
     private final Consumer<EarlyEffect> earlyEffectSink;
 
@@ -39,8 +38,8 @@ public final class EffectReporter {
 
     private long candidateNumber;
 
-    EffectReporter(ViewSource source, PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
-        this.source = source;
+    EffectReporter(EditSequencer sequencer, PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
+        this.sequencer = sequencer;
         this.player = player;
         this.earlyEffectSink = earlyEffectSink;
         lastAnswered = requireNonNull(player.findRecord()).getLastSequenceNumber();
@@ -86,7 +85,7 @@ public final class EffectReporter {
             return true;
         }
         if (entry.getSnapshotPosition() > answeredPosition && tryAdoptCandidate()) {
-            candidatePosition = source.getWatermark(player.resourceId);
+            candidatePosition = sequencer.getWatermark(player.resourceId);
             candidateNumber = requireNonNull(player.findRecord()).getLastSequenceNumber();
             tryAdoptCandidate();
         }

@@ -25,6 +25,9 @@ public final class PlayerEntry {
     @Nullable
     EffectReporter effectReporter;
 
+    /** See {@link EditSequencer#isSettled}. */
+    long settlePosition;
+
     private @Nullable PlayerRecord playerRecord;
     private long position;
     private byte[] publicState = {};
@@ -116,8 +119,7 @@ public final class PlayerEntry {
             PlayerRecord player = requireNonNull(playerRecord);
             changes.addAllUnsavedSequenceNumbers(player.listUnsavedNumbersAfter(publishedNumber));
             publishedNumber = player.getLastSequenceNumber();
-            log.appendItemChange(new ItemChange(
-                    createHeader().build().toByteArray(), changes.build().toByteArray(), position, delta.cause()));
+            log.append(createHeader().build().toByteArray(), changes.build().toByteArray(), position);
         }
     }
 

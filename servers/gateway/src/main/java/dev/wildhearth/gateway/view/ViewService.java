@@ -16,7 +16,6 @@ import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,11 +24,9 @@ import java.util.stream.Stream;
 
 /** The subscriptions, cache and budget that all {@link Viewer}s of a gateway share. */
 public final class ViewService {
-    /** Covers several flush delays. A change whose edit has been evicted waits for the watermarks. */
-    private static final int MAX_COMPLETE_EDIT_COUNT = 4096;
-
     private final ViewSettings settings;
     private final WorldSettings world;
+    private final EditSequencer sequencer;
     private final ViewSource source;
     private final ChunkCache chunkCache;
     private final ViewHistory viewHistory;
@@ -40,9 +37,6 @@ public final class ViewService {
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
 
-    /** The latest edits whose replies showed that the subscribed containers and inventories include them. */
-    private final LinkedHashSet<ResourceDelta.Cause> completeEdits = new LinkedHashSet<>();
-
     public ViewService(
             NodeContext context,
             ViewSettings settings,
@@ -52,9 +46,10 @@ public final class ViewService {
         this.commitClock = commitClock;
         this.settings = settings;
         this.world = world;
-        source = sourceFactory.apply(new EventDispatcher());
+        sequencer = new EditSequencer(context, world, sourceFactory, new EventDispatcher(), playersById::containsKey);
+        source = sequencer.getSource();
         viewHistory = new ViewHistory(world, source);
-        chunkCache = new ChunkCache(context, settings, world, source, viewHistory);
+        chunkCache = new ChunkCache(context, settings, world, sequencer, viewHistory);
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
         loadScheduler = new LoadScheduler(context.loop());
@@ -80,25 +75,19 @@ public final class ViewService {
                 .toList();
         if (entry.listeners.isEmpty()) {
             playersById.remove(entry.resourceId.getPlayerId());
-            source.unsubscribe(entry.resourceId);
+            sequencer.unsubscribe(entry.resourceId);
         }
     }
 
     /** Applies an edit's {@code deltas} if they continue this gateway's copies, without waiting for the stores. */
     public void offerDeltas(List<CommittedDelta> deltas, long position, long nowNanos) {
-        source.offerEdit(deltas, position);
+        sequencer.offerEdit(deltas, position);
         commitClock.recordReply(position, nowNanos);
-        if (!deltas.isEmpty() && deltas.stream().noneMatch(committed -> awaitsItemDelta(committed.delta()))) {
-            completeEdits.add(deltas.getFirst().delta().cause());
-            if (completeEdits.size() > MAX_COMPLETE_EDIT_COUNT) {
-                completeEdits.removeFirst();
-            }
-        }
     }
 
     /** Starts reporting the effects of {@code player}'s edits, until the {@link Viewer} that gets the result is closed. */
     public EffectReporter startEffectReports(PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
-        player.effectReporter = new EffectReporter(source, player, earlyEffectSink);
+        player.effectReporter = new EffectReporter(sequencer, player, earlyEffectSink);
         return player.effectReporter;
     }
 
@@ -119,12 +108,8 @@ public final class ViewService {
         return viewHistory;
     }
 
-    long getWatermark(ResourceId resourceId) {
-        return source.getWatermark(resourceId);
-    }
-
-    boolean isEditComplete(ResourceDelta.Cause cause) {
-        return completeEdits.contains(cause);
+    EditSequencer getSequencer() {
+        return sequencer;
     }
 
     ChunkCache getChunkCache() {
@@ -151,25 +136,15 @@ public final class ViewService {
         return new SnapshotBudget(settings, snapshotBudget);
     }
 
-    private boolean awaitsItemDelta(ResourceDelta delta) {
-        ResourceId id = delta.resourceId();
-        if (id.isChunk()) {
-            return chunkCache.awaitsContainerDelta(delta);
-        }
-        PlayerEntry entry = id.isPlayer() ? playersById.get(id.getPlayerId()) : null;
-        PlayerRecord player = entry == null ? null : entry.findRecord();
-        return player != null && player.getVersion() < delta.version();
-    }
-
     private final class EventDispatcher implements ViewSource.Listener {
         @Override
         public void onSnapshot(ResourceImage image, long position) {
             if (image.resourceId().isChunk()) {
                 chunkCache.applySnapshot(image, position);
             } else {
-                playersById
-                        .get(image.resourceId().getPlayerId())
-                        .applySnapshot((PlayerRecord) image.toResource(), position);
+                PlayerEntry entry = playersById.get(image.resourceId().getPlayerId());
+                entry.settlePosition = sequencer.getFrontier().recordPosition(position);
+                entry.applySnapshot((PlayerRecord) image.toResource(), position);
             }
         }
 

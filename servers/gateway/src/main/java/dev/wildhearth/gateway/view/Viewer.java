@@ -13,13 +13,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The committed state that one connection sees: chunks, open containers and the player's own record. A flush calls
  * {@link #writeChanges} and then {@link #writeSnapshots}, for separate frames, so that no change waits for a snapshot.
+ * Each frame brings every part to the state of the gateway's copy, which has whole edits, or reports it as stale.
  */
 public final class Viewer {
     public static final int MAX_OPEN_CONTAINERS = 256;
@@ -30,7 +29,7 @@ public final class Viewer {
     private final ViewService service;
     private final ChunkView chunks;
     private final ContainerView containers;
-    private final ItemChangeQueue itemChanges;
+    private final StatusReporter statuses;
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
     private final @Nullable EffectReporter effects;
@@ -84,6 +83,11 @@ public final class Viewer {
         this.flushRequester = flushRequester;
         this.effects = effects;
         Predicate<ChunkEntry> mayShow = effects == null ? _ -> true : effects::mayShow;
+        statuses = new StatusReporter(
+                service.getSequencer().getFrontier(),
+                features.contains(Feature.PART_STATUSES),
+                player.resourceId,
+                flushRequester);
         chunks = new ChunkView(
                 service,
                 service.createSquare(actor.position().getChunkId(), radiusChunks),
@@ -91,11 +95,13 @@ public final class Viewer {
                 minPosition,
                 mayShow,
                 allowance,
+                statuses,
                 flushRequester);
-        itemChanges = new ItemChangeQueue(service::isEditComplete);
-        containers = new ContainerView(service.getChunkCache(), mayShow, allowance, itemChanges, flushRequester);
-        playerReader = new ChangeReader<>(
-                ServerFrame.PLAYER_UPDATES_FIELD_NUMBER, flushRequester, _ -> needsPlayerSnapshot = true);
+        containers = new ContainerView(service.getChunkCache(), mayShow, allowance, statuses, flushRequester);
+        playerReader = new ChangeReader<>(ServerFrame.PLAYER_UPDATES_FIELD_NUMBER, flushRequester, _ -> {
+            needsPlayerSnapshot = true;
+            statuses.requestInventoryReport();
+        });
         budget = service.createBudget();
     }
 
@@ -170,34 +176,41 @@ public final class Viewer {
      * Writes unsent changes. Those of chunks wait while the link has no capacity. If even the socket is congested, the
      * others are dropped and later replaced by snapshots.
      */
-    public void writeChanges(FrameBuilder frame, long queuedBytes, LinkPacer link, long nowNanos) {
+    public void writeChanges(FrameBuilder frame, long queuedBytes, LinkPacer link) {
+        int startBytes = frame.getSizeBytes();
         boolean isCongested = budget.detectCongestion(queuedBytes);
         needsChunks |= chunks.applyDecisions(frame);
         needsChunks |= !chunks.writeChanges(frame, isCongested ? 0 : link.getChangeCapacity());
+        if (hasHeldChanges || chunks.hasUnsentChanges()) {
+            statuses.requestChunkReport();
+        }
         hasHeldChanges = chunks.hasUnsentChanges();
         if (hasHeldChanges) {
             link.markLimited();
         }
         needsChunks |= isCongested;
-        playerReader.drainChanges(itemChanges, isCongested, nowNanos);
+        playerReader.drainChanges(frame, isCongested);
         if (hasOpenContainers) {
-            containers.writeUpdates(frame, actor, isCongested, nowNanos);
+            containers.writeUpdates(frame, actor, isCongested);
             hasOpenContainers = !containers.isEmpty();
         }
-        if (!itemChanges.isEmpty()) {
-            writeItemChanges(frame, nowNanos);
-        }
-        if (needsPlayerSnapshot && !isCongested && allowance.hasRemaining()) {
+        if (needsPlayerSnapshot
+                && !isCongested
+                && allowance.hasRemaining()
+                && service.getSequencer().isSettled(player.resourceId, player.settlePosition)) {
             needsPlayerSnapshot = false;
             allowance.chargeBytes(player.writeSnapshot(frame));
+            statuses.recordInventorySnapshot();
             playerReader.subscribe(player.log);
         }
         if (unconfirmedSequenceNumber != 0
                 && !needsPlayerSnapshot
-                && !itemChanges.hasChangesUpTo(player.log, Long.MAX_VALUE)
                 && requireNonNull(player.findRecord()).getLastSequenceNumber() >= unconfirmedSequenceNumber) {
             unconfirmedSequenceNumber = 0;
             player.writeSequenceNumber(frame);
+        }
+        if (statuses.isReportDue(frame.getSizeBytes() > startBytes, isCongested || hasHeldChanges)) {
+            writeStatuses(frame);
         }
     }
 
@@ -212,6 +225,9 @@ public final class Viewer {
                 chunks.loadChunks(frame, budget, loadsWholeView ? Integer.MAX_VALUE : NEAR_CHUNK_COUNT, nowNanos);
             }
             chunks.confirmChunks(frame, budget);
+            if (statuses.isReportDue(frame.getSizeBytes() > 0, hasHeldChanges)) {
+                writeStatuses(frame);
+            }
             needsChunks =
                     hasHeldChanges || !isAreaCurrent || chunks.getMissingCount() > 0 || chunks.hasUnconfirmedChunks();
             if (loadListener != null && chunks.getMissingCount() == 0) {
@@ -232,11 +248,7 @@ public final class Viewer {
                 && allowance.hasRemaining()) {
             isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
         }
-        if (isLoading()
-                || hasHeldChanges
-                || needsPlayerSnapshot
-                || unconfirmedSequenceNumber != 0
-                || !itemChanges.isEmpty()) {
+        if (isLoading() || hasHeldChanges || needsPlayerSnapshot || unconfirmedSequenceNumber != 0) {
             flushRequester.run();
         }
     }
@@ -248,16 +260,11 @@ public final class Viewer {
             player.effectReporter = null;
         }
         playerReader.unsubscribe(player.log);
+        statuses.close();
     }
 
-    private void writeItemChanges(FrameBuilder frame, long nowNanos) {
-        if (hasOpenContainers) {
-            LongStream watermarks = Stream.concat(Stream.of(player.resourceId), containers.streamShownChunks())
-                    .mapToLong(service::getWatermark);
-            itemChanges.writeChanges(frame, watermarks, nowNanos);
-        } else {
-            itemChanges.writeAllChanges(frame);
-        }
+    private void writeStatuses(FrameBuilder frame) {
+        statuses.writeReport(frame, chunks, containers, !needsPlayerSnapshot);
     }
 
     private boolean isLoading() {

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.ToLongFunction;
 
 /** Runs the SDK on a simulated machine. Frames cross the simulated network in place of a WebSocket. */
 public record PlayerTransport(NodeContext context, boolean followsRedirects)
@@ -34,7 +35,8 @@ public record PlayerTransport(NodeContext context, boolean followsRedirects)
     private static final Protocol<byte[], byte[]> PROTOCOL =
             Protocol.of("player", 1, byte[].class, byte[].class, Role.ADMIN);
 
-    private record GatewaySide(dev.wildhearth.runtime.Connection<byte[]> connection) implements PlayerConnection {
+    private record GatewaySide(dev.wildhearth.runtime.Connection<byte[]> connection, ToLongFunction<NodeId> backlogs)
+            implements PlayerConnection {
         @Override
         public void send(byte[] frame, int length) {
             connection.send(Arrays.copyOf(frame, length));
@@ -42,7 +44,7 @@ public record PlayerTransport(NodeContext context, boolean followsRedirects)
 
         @Override
         public long getQueuedBytes() {
-            return 0;
+            return backlogs.applyAsLong(connection.getPeer());
         }
 
         @Override
@@ -96,8 +98,10 @@ public record PlayerTransport(NodeContext context, boolean followsRedirects)
         return playerId < FIRST_ORDINARY_PLAYER_ID ? List.of(Actor.TELEPORT_PERMISSION, "explode") : List.of();
     }
 
-    static void acceptPlayers(NodeContext gatewayContext, Gateway gateway) {
-        gatewayContext.network().listen(PROTOCOL, connection -> gateway.acceptPlayer(new GatewaySide(connection)));
+    static void acceptPlayers(NodeContext gatewayContext, Gateway gateway, ToLongFunction<NodeId> backlogs) {
+        gatewayContext
+                .network()
+                .listen(PROTOCOL, connection -> gateway.acceptPlayer(new GatewaySide(connection, backlogs)));
     }
 
     @Override

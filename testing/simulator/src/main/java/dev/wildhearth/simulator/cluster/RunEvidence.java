@@ -1,6 +1,7 @@
 package dev.wildhearth.simulator.cluster;
 
 import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.format.EvidenceFiles;
 import dev.wildhearth.evidence.ClusterCollector;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.evidence.Verifier;
@@ -69,7 +70,12 @@ public final class RunEvidence implements AutoCloseable {
                 .collectFinalState();
         cluster.waitUntil(collection::isDone, () -> "the final state was not exported");
         collection.join();
-        return Verifier.verify(List.of(directory));
+        Verdict verdict = Verifier.verify(List.of(directory));
+        // Versions identify edits only if the views are of the stored history.
+        if (verdict.violations().isEmpty()) {
+            cluster.getPartialEditChecker().checkViews(directory.resolve(EvidenceFiles.FINAL_STATE));
+        }
+        return verdict;
     }
 
     @Override

@@ -54,6 +54,8 @@ public final class SimulatedCluster {
 
     private final Map<NodeId, String> tracedStates = new HashMap<>();
     private CpuCosts cpuCosts = CpuCosts.FREE;
+    private final Map<NodeId, Long> socketBacklogs = new HashMap<>();
+    private final PartialEditChecker partialEditChecker = new PartialEditChecker(this::getClockMillis);
     private int clientHostCount;
 
     /** Creates stopped nodes with newly initialized disks. */
@@ -71,6 +73,15 @@ public final class SimulatedCluster {
         }
         bootstrapGroup(Role.LOCK);
         bootstrapGroup(Role.COMMITLOG);
+    }
+
+    public PartialEditChecker getPartialEditChecker() {
+        return partialEditChecker;
+    }
+
+    /** Makes gateways see {@code queuedBytes} in their sockets to the clients of {@code hostId}. Frames are not delayed. */
+    public void setSocketBacklog(NodeId hostId, long queuedBytes) {
+        socketBacklogs.put(hostId, queuedBytes);
     }
 
     public void startNodes() {
@@ -202,7 +213,8 @@ public final class SimulatedCluster {
             case WORKER -> assembly.createWorker(settings.worker(), rules);
             case GATEWAY -> {
                 Gateway gateway = assembly.createGateway(settings.gateway(), PlayerTransport::parseToken);
-                PlayerTransport.acceptPlayers(assembly.getContext(), gateway);
+                PlayerTransport.acceptPlayers(
+                        assembly.getContext(), gateway, hostId -> socketBacklogs.getOrDefault(hostId, 0L));
                 yield gateway;
             }
             case ADMIN -> throw new IllegalArgumentException("role has no server: nodeId=" + context.nodeId());

@@ -49,7 +49,13 @@ public final class PlayerClient {
                 context.random(),
                 () -> PlayerTransport.createToken(playerId),
                 settings,
-                Stream.concat(Stream.of(recorder, view, new TraceListener()), Stream.of(furtherListeners))
+                Stream.concat(
+                                Stream.of(
+                                        recorder,
+                                        view,
+                                        cluster.getPartialEditChecker().createListener(playerId, view),
+                                        new TraceListener()),
+                                Stream.of(furtherListeners))
                         .toArray(ClientListener[]::new));
         sdk.start();
     }
