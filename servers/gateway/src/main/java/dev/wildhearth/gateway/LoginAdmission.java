@@ -55,7 +55,10 @@ final class LoginAdmission implements LoginQueue.Listener {
 
     /** {@link #close} must follow, also if this throws. */
     void start() throws RefusalException {
-        if (!services.logins().isWaiting(playerId) || ticket.isResuming()) {
+        boolean replacesConnection = ticket.isResuming()
+                ? services.players().isConnected(playerId)
+                : services.logins().isWaiting(playerId);
+        if (!replacesConnection) {
             checkCapacity(countConnections());
         }
         isWaiting = true;

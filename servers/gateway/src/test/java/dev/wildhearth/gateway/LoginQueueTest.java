@@ -213,6 +213,24 @@ class LoginQueueTest {
     }
 
     @Test
+    void resumesAllPlayersOfFullGatewayWhoseConnectionsDiedSilently() {
+        limitConnections(100);
+        List<TestClient> replacements = IntStream.rangeClosed(1, 100)
+                .mapToObj(playerId -> {
+                    TestClient replacement = fixture.createClient(String.valueOf(playerId));
+                    replacement.hello.mergeFrom(
+                            fixture.logIn(String.valueOf(playerId)).hello.build());
+                    return replacement;
+                })
+                .toList();
+
+        replacements.forEach(client -> client.startLogin(0));
+        fixture.runMillis(1000);
+
+        assertThat(replacements).allMatch(client -> client.received.hasWelcome() && !client.isClosed);
+    }
+
+    @Test
     void resumptionEvictsLastWaitingPlayerFromFullGateway() {
         limitConnections(CROWD_SIZE + 2);
         TestClient resumingClient = fixture.createClient("1").logIn(1);

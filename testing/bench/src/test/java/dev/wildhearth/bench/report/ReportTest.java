@@ -13,6 +13,7 @@ import dev.wildhearth.bench.metrics.Measurements;
 import dev.wildhearth.bench.metrics.VariantSummary;
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Json;
+import dev.wildhearth.bench.result.Latencies;
 import dev.wildhearth.bench.result.RunRecord;
 import dev.wildhearth.bench.result.RunResults;
 import dev.wildhearth.bench.result.Sample;
@@ -104,6 +105,15 @@ class ReportTest {
 
         assertThat(report.passed()).isFalse();
         assertThat(report.errors()).singleElement().asString().contains("generator_lag_p99_ms=6.0");
+    }
+
+    @Test
+    void invalidatesARunWhosePlayersStayQueuedUnlessItLimitsTheirCount() throws IOException {
+        samples.add(new Sample.Interval(Metric.Latency.LOGIN_WAIT, 15_000_000, Latencies.INFINITE_MICROS, 0));
+
+        assertThat(createReport("").errors()).singleElement().asString().contains("login queue");
+        assertThat(createReport("{metric: online_player_count, min: 0}").errors())
+                .isEmpty();
     }
 
     @Test
