@@ -43,6 +43,11 @@ for pattern in CHANGELOG.md javadoc/dev/wildhearth/api/GamePlugin.html 'npm/*.tg
 done
 "$full_home/bin/wildhearth" simulate --seeds 1 | tail -n 1
 
+touch "$full_home/lib/wildhearth-runtime-0.0.1.jar"
+if output=$("$full_home/bin/wildhearth" --version 2>&1) || [[ $output != *wildhearth-runtime-0.0.1.jar* ]]; then
+  report_failure "a jar of another version is not refused by name: output=$output"
+fi
+
 size_bytes=$(wc -c <"$server_archive")
 ((size_bytes < MAX_SERVER_ARCHIVE_BYTES)) ||
   report_failure "the server archive is too large: size_bytes=$size_bytes limit=$MAX_SERVER_ARCHIVE_BYTES"

@@ -28,6 +28,7 @@ add_common_files() {
 
 # Usage: write_archive ARCHIVE_ROOT
 write_archive() {
+  (cd "$1/lib" && printf '%s\n' *.jar >jar-names)
   tar -c -z -C "$staging_directory" -f "$1.tar.gz" "${1##*/}"
   mv "$1.tar.gz" "$output_directory"
   echo "$output_directory/${1##*/}.tar.gz"
