@@ -12,12 +12,12 @@ import ch.qos.logback.core.AppenderBase;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
-import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.FileSize;
 import dev.wildhearth.runtime.os.NodeThreads;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +31,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
     private static final long MAX_FILE_BYTES = 16 << 20;
     private static final int OLD_FILE_COUNT = 3;
+    private static final Duration OUTPUT_TIMEOUT = Duration.ofSeconds(5);
 
     @Override
     public ExecutionStatus configure(LoggerContext loggerContext) {
@@ -75,6 +76,19 @@ public final class Logging extends ContextAwareBase implements Configurator {
         ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
     }
 
+    /** Waits at most {@link #OUTPUT_TIMEOUT}, because {@code output} may write to a pipe that nobody reads. */
+    public static void writeBeforeExit(Runnable output) {
+        try {
+            var _ = Thread.ofPlatform()
+                    .name("exit-output")
+                    .daemon()
+                    .start(output)
+                    .join(OUTPUT_TIMEOUT);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     private static Logger getRootLogger() {
         return (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     }
@@ -85,8 +99,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
         return startAppender(loggerContext, appender);
     }
 
-    private static Appender<ILoggingEvent> startFileAppender(LoggerContext loggerContext, Path file) {
-        var appender = new RollingFileAppender<ILoggingEvent>();
+    static Appender<ILoggingEvent> startFileAppender(LoggerContext loggerContext, Path file) {
+        var appender = new ReopeningFileAppender();
         appender.setFile(file.toString());
         var rollingPolicy = new FixedWindowRollingPolicy();
         rollingPolicy.setContext(loggerContext);

@@ -147,12 +147,12 @@ public final class NodeProcess {
     }
 
     /** Skips the handover, because the node's state can no longer be trusted. */
-    private static void haltAfterFailure(Throwable failure, ProcessReplacement replacement) {
+    static void haltAfterFailure(Throwable failure, ProcessReplacement replacement) {
         try {
             replacement.onNodeFailure(failure);
             LOGGER.error("terminating after an unexpected exception", failure);
             Logging.stopLogging();
-            System.err.println("fatal: " + failure);
+            Logging.writeBeforeExit(() -> System.err.println("fatal: " + failure));
         } finally {
             Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
         }

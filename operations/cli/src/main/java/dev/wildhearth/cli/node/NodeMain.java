@@ -1,6 +1,7 @@
 package dev.wildhearth.cli.node;
 
 import dev.wildhearth.cli.Failures;
+import dev.wildhearth.node.Logging;
 import dev.wildhearth.node.NodeProcess;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -26,7 +27,8 @@ public final class NodeMain {
                     NodeId.parse(arguments[1]),
                     List.of(arguments).subList(2, arguments.length));
         } catch (IOException | InterruptedException | RuntimeException e) {
-            Failures.reportFailure(e, new PrintWriter(System.err, true, StandardCharsets.UTF_8));
+            Logging.writeBeforeExit(
+                    () -> Failures.reportFailure(e, new PrintWriter(System.err, true, StandardCharsets.UTF_8)));
             System.exit(1);
         }
         System.exit(0);
