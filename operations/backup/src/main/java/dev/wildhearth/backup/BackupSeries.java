@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -17,16 +17,15 @@ import java.util.regex.Pattern;
 public record BackupSeries(Path directory) {
     private static final String FULL_PREFIX = "full-";
 
-    /** Consecutive change files, and what kept later ones from being added. */
-    private record Chain(Backup base, List<ChangeFile> files, boolean hasGap, Optional<BackupException> damage) {
-        long getEndPosition() {
-            return BackupSeries.getEndPosition(base, files);
-        }
+    /** Each further attempt of a read needs another expired full backup. */
+    private static final int MAX_READ_ATTEMPT_COUNT = 10;
 
+    /** The end of consecutive change files, and what kept later ones from being added. */
+    record ChainEnd(long position, boolean hasGap, Optional<BackupException> damage) {
         void requireUndamaged() throws BackupException {
             if (damage.isPresent()) {
                 throw new BackupException("%s; a restore reaches end_position=%d"
-                        .formatted(damage.get().getMessage(), getEndPosition()));
+                        .formatted(damage.get().getMessage(), position));
             }
         }
 
@@ -34,13 +33,13 @@ public record BackupSeries(Path directory) {
             requireUndamaged();
             if (hasGap) {
                 throw new BackupException(
-                        "the backup has a gap; restore to the position before it: end_position=" + getEndPosition());
+                        "the backup has a gap; restore to the position before it: end_position=" + position);
             }
         }
     }
 
-    private interface Condition<T> {
-        boolean isMet(T value) throws IOException;
+    interface Reader<T> {
+        T read() throws IOException;
     }
 
     public static boolean isSeries(Path directory) {
@@ -51,42 +50,36 @@ public record BackupSeries(Path directory) {
 
     /** Returns the world with every edit that the series has. */
     public RestorePoint findLatestPoint() throws IOException {
-        Chain chain = readChain(findBase(_ -> true, "any time"), _ -> false);
-        chain.requireUnbroken();
-        return new RestorePoint(chain.base(), chain.files(), chain.getEndPosition(), OptionalLong.of(Long.MAX_VALUE));
+        return repeatIfPruned(() -> {
+            Backup base = findBase(Long.MAX_VALUE);
+            var files = new ArrayList<ChangeFile>();
+            ChainEnd end = visitChain(base, Long.MAX_VALUE, files::add);
+            end.requireUnbroken();
+            return RestorePoint.atEnd(base, files, end.position());
+        });
     }
 
+    /** Returns the world with the batch at {@code position}, and the plug-ins that ran that batch. */
     public RestorePoint findPoint(long position) throws IOException {
-        Backup base = findBase(position);
-        if (base.getManifest().getPosition() == position) {
-            return RestorePoint.of(base);
-        }
-        Chain chain = readChain(base, file -> file.getRange().endPosition() >= position);
-        chain.requireUnbroken();
-        if (chain.getEndPosition() < position) {
-            throw new BackupException("the backup ends before the position: position=%d end_position=%d"
-                    .formatted(position, chain.getEndPosition()));
-        }
-        return new RestorePoint(base, chain.files(), position);
+        return repeatIfPruned(() -> {
+            Backup base = findBase(position);
+            if (base.getManifest().getPosition() == position) {
+                return RestorePoint.of(base);
+            }
+            var files = new ArrayList<ChangeFile>();
+            ChainEnd end = visitChain(base, position, files::add);
+            end.requireUnbroken();
+            if (end.position() < position) {
+                throw new BackupException("the backup ends before the position: position=%d end_position=%d"
+                        .formatted(position, end.position()));
+            }
+            return RestorePoint.atPosition(base, files, position);
+        });
     }
 
-    /** Returns the world before the first batch that a worker submitted after {@code time}. */
+    /** Returns the world before the first batch that a worker submitted after {@code time}, if the clocks agree on it. */
     public RestorePoint findPoint(Instant time) throws IOException {
-        long millis = time.toEpochMilli();
-        Backup base = findBase(manifest -> isNotAfter(manifest, time), "time=" + time);
-        long basePosition = base.getManifest().getPosition();
-        Chain chain = readChain(
-                base, file -> file.findFirstPosition(basePosition, millis).isPresent());
-        List<ChangeFile> files = chain.files();
-        OptionalLong laterPosition =
-                files.isEmpty() ? OptionalLong.empty() : files.getLast().findFirstPosition(basePosition, millis);
-        Instant endTime = getEndTime(base, files);
-        if (laterPosition.isEmpty() && endTime.toEpochMilli() < millis) {
-            chain.requireUnbroken();
-            throw new BackupException("the backup ends before the time: time=%s end_time=%s".formatted(time, endTime));
-        }
-        return new RestorePoint(
-                base, files, laterPosition.orElse(chain.getEndPosition() + 1) - 1, OptionalLong.of(millis));
+        return BackupTimelines.findPoint(List.of(this), time);
     }
 
     /** Returns the last point that each full backup reaches, before the next full backup or a gap. */
@@ -98,12 +91,13 @@ public record BackupSeries(Path directory) {
                 backup -> backup.getDirectory().compareTo(latestPoint.getBase().getDirectory()) >= 0);
         backups.add(latestPoint.getBase());
         for (int index = 0; index + 1 < backups.size(); index++) {
+            Backup base = backups.get(index);
             long nextPosition = backups.get(index + 1).getManifest().getPosition();
-            Chain chain = readChain(backups.get(index), file -> file.getRange().endPosition() >= nextPosition);
-            if (!chain.base().isPruned()) {
-                chain.requireUndamaged();
-                points.add(
-                        new RestorePoint(chain.base(), chain.files(), Math.min(nextPosition, chain.getEndPosition())));
+            var files = new ArrayList<ChangeFile>();
+            ChainEnd end = visitChain(base, nextPosition, files::add);
+            if (!base.isPruned()) {
+                end.requireUndamaged();
+                points.add(RestorePoint.atPosition(base, files, Math.min(nextPosition, end.position())));
             }
         }
         points.add(latestPoint);
@@ -123,6 +117,12 @@ public record BackupSeries(Path directory) {
                 }
             }
         }
+    }
+
+    /** Returns whether the deletion of the whole series has begun. */
+    public boolean wasPruned() {
+        return listFullDirectories().isEmpty()
+                && (!listRemainders().isEmpty() || Files.notExists(getChangeDirectory()));
     }
 
     Path getChangeDirectory() {
@@ -151,7 +151,39 @@ public record BackupSeries(Path directory) {
 
     /** Returns the last full backup at or below {@code position}. */
     Backup findBase(long position) throws IOException {
-        return findBase(manifest -> manifest.getPosition() <= position, "position=" + position);
+        for (Backup backup : listFullBackups().reversed()) {
+            if (backup.getManifest().getPosition() <= position) {
+                return backup;
+            }
+        }
+        throw createMissingBaseFailure(position == Long.MAX_VALUE ? "its end" : "position=" + position);
+    }
+
+    BackupException createMissingBaseFailure(String moment) throws IOException {
+        requireUsableFullBackups();
+        return new BackupException(
+                isEmpty() && findInterruptedDirectory().isPresent()
+                        ? "no complete full backup exists, because the first is still running or was interrupted: backup="
+                                + directory
+                        : "no complete full backup precedes %s: backup=%s".formatted(moment, directory));
+    }
+
+    /**
+     * Calls {@code reader} again if it fails while a running continuous backup replaces the full backups that it has listed.
+     * Pruning deletes a full backup before any change file that depends on it.
+     */
+    <T> T repeatIfPruned(Reader<T> reader) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            List<Path> fullDirectories = listFullDirectories();
+            try {
+                return reader.read();
+            } catch (IOException e) {
+                if (attemptCount == MAX_READ_ATTEMPT_COUNT
+                        || fullDirectories.stream().allMatch(Files::exists)) {
+                    throw e;
+                }
+            }
+        }
     }
 
     boolean isEmpty() {
@@ -215,16 +247,10 @@ public record BackupSeries(Path directory) {
         listFullDirectories().stream()
                 .filter(fullDirectory -> fullDirectory.compareTo(base.get().getDirectory()) < 0)
                 .forEach(DurableFiles::deleteAtomically);
-        Manifest manifest = base.get().getManifest();
-        for (Path path : listChangeFiles()) {
-            if (ChangeFile.parseEndPosition(path) > manifest.getPosition()
-                    || ChangeFile.tryOpen(path)
-                            .filter(file -> file.endsAfter(manifest))
-                            .isPresent()) {
-                break;
-            }
-            DurableFiles.deleteRecursively(path);
-        }
+        listChangeFiles().stream()
+                .filter(path -> ChangeFile.parseEndPosition(path)
+                        < base.get().getManifest().getPosition())
+                .forEach(DurableFiles::deleteRecursively);
         return true;
     }
 
@@ -238,49 +264,20 @@ public record BackupSeries(Path directory) {
 
     /** Completes interrupted calls of {@link DurableFiles#deleteAtomically}. */
     private void deleteRemainders() {
-        listMatches(directory, "\\." + FULL_PREFIX + "\\d{6}\\.deleted").forEach(DurableFiles::deleteRecursively);
+        listRemainders().forEach(DurableFiles::deleteRecursively);
     }
 
-    private Backup findBase(Condition<Manifest> isEarlyEnough, String moment) throws IOException {
-        for (Backup backup : listFullBackups().reversed()) {
-            if (isEarlyEnough.isMet(backup.getManifest())) {
-                return backup;
-            }
-        }
-        requireUsableFullBackups();
-        throw new BackupException("no complete full backup precedes %s: backup=%s".formatted(moment, directory));
-    }
-
-    /** The last records before a full backup date it too, because its own time is not from a worker's clock. */
-    private boolean isNotAfter(Manifest manifest, Instant time) throws IOException {
-        if (manifest.getCreationTime().isAfter(time)) {
-            return false;
-        }
-        long position = manifest.getPosition();
-        List<Path> paths = listChangeFiles();
-        long earlierCount = paths.stream()
-                .filter(path -> ChangeFile.parseEndPosition(path) < position)
-                .count();
-        try {
-            for (Path path : paths.stream().limit(earlierCount + 1).toList().reversed()) {
-                ChangeFile file = ChangeFile.open(path);
-                if (file.hasRecordAfter(0, position)) {
-                    return !file.hasRecordAfter(time.toEpochMilli(), position);
-                }
-            }
-        } catch (BackupException _) {
-            // A restore from the full backup does not need the damaged or pruned file.
-        }
-        return true;
+    private List<Path> listRemainders() {
+        return listMatches(directory, "\\." + FULL_PREFIX + "\\d{6}\\.deleted");
     }
 
     /**
-     * Returns the files that follow {@code base} without a gap, up to the first that {@code isLast} accepts. An unreadable
-     * file is skipped if a later one has its range.
+     * Passes the files that follow {@code base} without a gap to {@code visitor}, up to the first that reaches
+     * {@code endPosition}. An unreadable file is skipped if a later one has its range.
      */
-    private Chain readChain(Backup base, Condition<ChangeFile> isLast) throws IOException {
+    ChainEnd visitChain(Backup base, long endPosition, Consumer<ChangeFile> visitor) throws IOException {
         Manifest manifest = base.getManifest();
-        var files = new ArrayList<ChangeFile>();
+        long position = manifest.getPosition();
         Optional<BackupException> damage = Optional.empty();
         for (Path path : listChangeFiles()) {
             if (ChangeFile.parseEndPosition(path) < manifest.getPosition()) {
@@ -298,41 +295,17 @@ public record BackupSeries(Path directory) {
             if (file.header().instanceId() != manifest.world().instanceId()) {
                 throw new BackupException("change file belongs to another world: file=" + path);
             }
-            if (file.getRange().afterPosition() > getEndPosition(base, files)) {
-                return new Chain(base, files, true, damage);
+            if (file.getRange().afterPosition() > position) {
+                return new ChainEnd(position, true, damage);
             }
-            if (file.endsAfter(manifest)) {
-                boolean isLastFile;
-                try {
-                    isLastFile = isLast.isMet(file);
-                } catch (BackupException e) {
-                    // An end time after this file's is from a wrong clock, and would hide the loss of its records.
-                    if (getEndTime(base, files).toEpochMilli() > file.getRange().endMillis()) {
-                        throw e;
-                    }
-                    damage = damage.or(() -> Optional.of(e));
-                    continue;
-                }
-                files.add(file);
-                damage = Optional.empty();
-                if (isLastFile) {
-                    break;
-                }
+            visitor.accept(file);
+            position = file.getRange().endPosition();
+            damage = Optional.empty();
+            if (position >= endPosition) {
+                break;
             }
         }
-        return new Chain(base, files, false, damage);
-    }
-
-    private static long getEndPosition(Backup base, List<ChangeFile> files) {
-        return files.isEmpty()
-                ? base.getManifest().getPosition()
-                : files.getLast().getRange().endPosition();
-    }
-
-    private static Instant getEndTime(Backup base, List<ChangeFile> files) {
-        return files.isEmpty()
-                ? base.getManifest().getCreationTime()
-                : Instant.ofEpochMilli(files.getLast().getRange().endMillis());
+        return new ChainEnd(position, false, damage);
     }
 
     private List<Path> listFullDirectories() {

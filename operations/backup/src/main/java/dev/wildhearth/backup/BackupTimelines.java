@@ -3,9 +3,11 @@ package dev.wildhearth.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,15 +35,34 @@ public record BackupTimelines(Path directory) {
                 number == 1 ? directory : directory.resolve(String.format(Locale.ROOT, "%s%06d", PREFIX, number)));
     }
 
-    /** Returns the series that was being written at {@code time}. */
-    public BackupSeries findSeries(Instant time) {
-        List<BackupSeries> series = listSeries();
-        return series.reversed().stream()
-                .filter(candidate -> candidate.listFullBackups().stream()
-                        .anyMatch(backup ->
-                                !backup.getManifest().getCreationTime().isAfter(time)))
-                .findFirst()
-                .orElse(series.getFirst());
+    /** Like {@link BackupSeries#findPoint(Instant)}, in the only timeline that has {@code time}. */
+    public RestorePoint findPoint(Instant time) throws IOException {
+        return findPoint(listSeries(), time);
+    }
+
+    static RestorePoint findPoint(List<BackupSeries> allSeries, Instant time) throws IOException {
+        // Pruning starts at the oldest timeline that has a full backup.
+        return allSeries.getFirst().repeatIfPruned(() -> {
+            var searches = new ArrayList<TimeSearch>();
+            var pointsByTimeline = new TreeMap<Integer, RestorePoint>();
+            for (BackupSeries series : allSeries) {
+                searches.add(new TimeSearch(series, time));
+                searches.getLast().findPoint().ifPresent(point -> pointsByTimeline.put(parseNumber(series), point));
+            }
+            if (pointsByTimeline.size() > 1) {
+                throw new BackupException(
+                        "several timelines have the time; select one with --timeline: time=%s timelines=%s"
+                                .formatted(time, pointsByTimeline.keySet()));
+            }
+            if (pointsByTimeline.isEmpty()) {
+                throw searches.reversed().stream()
+                        .filter(search -> !search.startsAfterTime())
+                        .findFirst()
+                        .orElse(searches.getFirst())
+                        .createRefusal();
+            }
+            return pointsByTimeline.values().iterator().next();
+        });
     }
 
     public static int parseNumber(BackupSeries series) {
@@ -50,13 +71,13 @@ public record BackupTimelines(Path directory) {
     }
 
     /** Deletes what precedes the last full backup that {@code isExpired} accepts. */
-    void pruneFiles(Predicate<Manifest> isExpired) throws IOException {
+    void pruneFiles(BiPredicate<BackupSeries, Manifest> isExpired) throws IOException {
         boolean isSuperseded = false;
         for (BackupSeries series : listAllSeries().reversed()) {
             if (isSuperseded) {
                 series.deleteFiles();
             } else {
-                isSuperseded = series.pruneFiles(isExpired);
+                isSuperseded = series.pruneFiles(manifest -> isExpired.test(series, manifest));
             }
         }
     }

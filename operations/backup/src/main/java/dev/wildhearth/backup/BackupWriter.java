@@ -41,12 +41,14 @@ public record BackupWriter(
 
     /**
      * Returns an interrupted backup that has made progress within {@link #MAX_INTERRUPTION}. The stores may keep its marker for
-     * much longer, because each failed attempt renews it, and a store that returns replays it.
+     * much longer, because each failed attempt renews it, and a store that returns replays it. A step of
+     * the wall clock since the backup's start makes the files' times meaningless.
      */
-    static Optional<Manifest> findResumableBackup(Path directory) throws IOException {
+    static Optional<Manifest> findResumableBackup(Path directory, HostTime now) throws IOException {
         Path partialDirectory = directory.resolve(PARTIAL_DIRECTORY_NAME);
-        long nowMillis = Instant.now().toEpochMilli();
+        long nowMillis = now.wallClockMillis();
         return findInterruptedBackup(directory)
+                .filter(manifest -> !now.hasSteppedSince(manifest.getHostTime()))
                 .filter(_ -> Stream.of(directory, partialDirectory)
                         .flatMap(parent -> DurableFiles.listDirectory(parent).stream())
                         .filter(file -> PartitionFile.hasPartitionName(file)
@@ -107,7 +109,7 @@ public record BackupWriter(
             IntStream.range(0, partitionCount)
                     .mapToObj(PartitionFile::formatName)
                     .forEach(fileNames::add);
-            Manifest manifest = createManifest(initial.createdAt(), initial.hostCreatedAt(), counter);
+            Manifest manifest = createManifest(initial.createdAt(), initial.getHostTime(), counter);
             manifest.writeTo(directory);
             fileNames.add(Manifest.FILE_NAME);
             ChecksumList checksums = ChecksumList.computeFor(directory, fileNames);
@@ -134,8 +136,8 @@ public record BackupWriter(
                 .anyMatch(entry -> !entry.equals(partialDirectory) && !entry.endsWith("lost+found"))) {
             throw new BackupException("output directory is not empty: output=" + directory);
         }
-        Manifest manifest = createManifest(
-                snapshot.head().getTime().toString(), Instant.now().toString(), new ItemCounter());
+        Manifest manifest =
+                createManifest(snapshot.head().getTime().toString(), snapshot.hostTime(), new ItemCounter());
         manifest.writeTo(partialDirectory);
         return manifest;
     }
@@ -148,11 +150,13 @@ public record BackupWriter(
         DurableFiles.syncDirectory(directory);
     }
 
-    private Manifest createManifest(String createdAt, String hostCreatedAt, ItemCounter counter) {
+    private Manifest createManifest(String createdAt, HostTime hostTime, ItemCounter counter) {
         return new Manifest(
                 Manifest.FORMAT_VERSION,
                 createdAt,
-                hostCreatedAt,
+                Instant.ofEpochMilli(hostTime.wallClockMillis()).toString(),
+                hostTime.bootId(),
+                hostTime.uptimeMillis(),
                 snapshot.head().createWitness(snapshot.position()).incarnation(),
                 snapshot.getRolloutNumber(),
                 snapshot.world(),

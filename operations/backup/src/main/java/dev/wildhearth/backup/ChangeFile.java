@@ -3,10 +3,10 @@ package dev.wildhearth.backup;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
-import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.WorldSettings;
 import java.io.BufferedOutputStream;
@@ -19,9 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
@@ -39,12 +39,15 @@ record ChangeFile(Path path, Header header) {
     static final String NAME_REGEX = "\\d{19}(_\\d{10})?" + Pattern.quote(SUFFIX);
 
     /** The name holds the format version. */
-    private static final String HEADER_ENTRY = "header-v2";
+    private static final String HEADER_ENTRY = "header-v3";
 
+    private static final String VERSION_2_HEADER_ENTRY = "header-v2";
     private static final String VERSION_1_HEADER_ENTRY = "header-v1";
     private static final int POSITION_DIGIT_COUNT = 19;
 
     private static final Codec<Header> HEADER_CODEC = Codecs.derive(Header.class);
+    private static final Codec<Version1Header> VERSION_1_HEADER_CODEC = Codecs.derive(Version1Header.class);
+    private static final Codec<Version2Header> VERSION_2_HEADER_CODEC = Codecs.derive(Version2Header.class);
     private static final Codec<List<AuditRecord>> PAGE_CODEC = Codecs.createListCodec(AuditRecord.CODEC);
 
     /**
@@ -52,7 +55,12 @@ record ChangeFile(Path path, Header header) {
      *
      * @param endMillis every edit that was saved before this time, by the commit log's clock, is at or below {@code endPosition}
      */
-    record Range(long afterPosition, long endPosition, long endMillis) {}
+    record Range(long afterPosition, long endPosition, long endMillis) {
+        /** Returns whether the range may be a part of a longer one, other than the last. */
+        boolean isSplit() {
+            return endPosition - afterPosition >= ContinuousBackup.MAX_POSITIONS_PER_FILE;
+        }
+    }
 
     /** {@code maxMillis} is the latest time of the partition's records, or 0 if it has none. */
     record PartitionSummary(int pageCount, long maxMillis) {}
@@ -61,13 +69,47 @@ record ChangeFile(Path path, Header header) {
      * What produced the records of a range.
      *
      * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the end position, or 0 if unknown
-     * @param activations the plug-ins at the start of the range and all later ones; empty in format version 1
+     * @param rolloutStarts the plug-ins at the start of the range, and the later ones; empty in format version 1
      */
-    record Origin(long logIncarnation, List<PluginActivation> activations) {}
+    record Origin(long logIncarnation, List<RolloutStart> rolloutStarts) {}
 
-    record Header(long instanceId, Range range, List<PartitionSummary> partitions, Origin origin) {}
+    /** {@code endHostTime} is the host's reading at the range's {@code endMillis}, if the range ends at a head of the log. */
+    record Header(
+            long instanceId,
+            Range range,
+            List<PartitionSummary> partitions,
+            Origin origin,
+            Optional<HostTime> endHostTime) {}
 
-    record Version1Header(long instanceId, Range range, List<PartitionSummary> partitions) {}
+    record Version1Header(long instanceId, Range range, List<PartitionSummary> partitions) {
+        Header toHeader() {
+            return new Header(instanceId, range, partitions, new Origin(0, List.of()), Optional.empty());
+        }
+    }
+
+    record Version2Activation(long rolloutNumber, String version, long wallClockMillis) {}
+
+    record Version2Origin(long logIncarnation, List<Version2Activation> activations) {}
+
+    record Version2Header(long instanceId, Range range, List<PartitionSummary> partitions, Version2Origin origin) {
+        Header toHeader() {
+            List<RolloutStart> starts =
+                    origin.activations().stream().map(this::toRolloutStart).toList();
+            return new Header(
+                    instanceId, range, partitions, new Origin(origin.logIncarnation(), starts), Optional.empty());
+        }
+
+        /** The format has no position of a deployment, which may be anywhere in the range, or after a part of a split range. */
+        private RolloutStart toRolloutStart(Version2Activation activation) {
+            long position = range.isSplit() ? Long.MAX_VALUE : range.endPosition();
+            return new RolloutStart(
+                    activation.rolloutNumber(),
+                    activation.version(),
+                    range.afterPosition(),
+                    activation.rolloutNumber() == 0 ? range.afterPosition() : position,
+                    activation.wallClockMillis());
+        }
+    }
 
     interface PageConsumer {
         void acceptPage(List<AuditRecord> records) throws IOException;
@@ -79,7 +121,13 @@ record ChangeFile(Path path, Header header) {
 
     /** Writes and syncs {@code partialFile}, which the caller then renames. */
     static void writeFile(
-            Path partialFile, WorldSettings world, Range range, Origin origin, int threadCount, PageSource source)
+            Path partialFile,
+            WorldSettings world,
+            Range range,
+            Origin origin,
+            Optional<HostTime> endHostTime,
+            int threadCount,
+            PageSource source)
             throws IOException {
         try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
             zip.setLevel(Deflater.NO_COMPRESSION);
@@ -99,7 +147,9 @@ record ChangeFile(Path path, Header header) {
                                 pageMillis.size(), pageMillis.stream().reduce(0L, Math::max));
                     });
             writeEntry(
-                    zip, HEADER_ENTRY, HEADER_CODEC.encode(new Header(world.instanceId(), range, partitions, origin)));
+                    zip,
+                    HEADER_ENTRY,
+                    HEADER_CODEC.encode(new Header(world.instanceId(), range, partitions, origin, endHostTime)));
         }
         DurableFiles.syncRecursively(partialFile);
     }
@@ -138,11 +188,18 @@ record ChangeFile(Path path, Header header) {
     static ChangeFile open(Path path) throws IOException {
         try (ZipFile zip = openZip(path)) {
             if (zip.getEntry(VERSION_1_HEADER_ENTRY) != null) {
-                Version1Header header =
-                        Codecs.derive(Version1Header.class).decode(readEntry(zip, VERSION_1_HEADER_ENTRY));
                 return new ChangeFile(
                         path,
-                        new Header(header.instanceId(), header.range(), header.partitions(), new Origin(0, List.of())));
+                        VERSION_1_HEADER_CODEC
+                                .decode(readEntry(zip, VERSION_1_HEADER_ENTRY))
+                                .toHeader());
+            }
+            if (zip.getEntry(VERSION_2_HEADER_ENTRY) != null) {
+                return new ChangeFile(
+                        path,
+                        VERSION_2_HEADER_CODEC
+                                .decode(readEntry(zip, VERSION_2_HEADER_ENTRY))
+                                .toHeader());
             }
             return new ChangeFile(path, HEADER_CODEC.decode(readEntry(zip, HEADER_ENTRY)));
         }
@@ -156,16 +213,13 @@ record ChangeFile(Path path, Header header) {
         return new LogWitness(getRange().endPosition(), header.origin().logIncarnation());
     }
 
-    /** Returns whether the file ends after the full backup of {@code manifest}, if only in time. */
-    boolean endsAfter(Manifest manifest) {
-        return getRange().endPosition() == manifest.getPosition()
-                ? getRange().endMillis() > manifest.getCreationTime().toEpochMilli()
-                : getRange().endPosition() > manifest.getPosition();
+    /** Returns whether the range's end position and time are one reading of the log's head. */
+    boolean endsAtHead() {
+        return header.endHostTime().isPresent() || !getRange().isSplit();
     }
 
-    /** Returns whether a record at or below {@code maxPosition} has a time after {@code millis}. */
-    boolean hasRecordAfter(long millis, long maxPosition) throws IOException {
-        return findFirstPosition(0, millis).orElse(Long.MAX_VALUE) <= maxPosition;
+    boolean hasRecords() {
+        return header.partitions().stream().anyMatch(partition -> partition.pageCount() > 0);
     }
 
     void readPages(int partition, PageConsumer consumer) throws IOException {
@@ -179,21 +233,16 @@ record ChangeFile(Path path, Header header) {
         }
     }
 
-    /** Returns the lowest position above {@code afterPosition} whose time is after {@code millis}. */
-    OptionalLong findFirstPosition(long afterPosition, long millis) throws IOException {
-        LongStream.Builder positions = LongStream.builder();
+    /** Returns the worker's time of each batch, by position. */
+    SortedMap<Long, Long> readBatchTimes() throws IOException {
+        var millisByPosition = new TreeMap<Long, Long>();
         for (int partition = 0; partition < header.partitions().size(); partition++) {
-            if (header.partitions().get(partition).maxMillis() > millis) {
-                readPages(
-                        partition,
-                        records -> records.stream()
-                                .filter(record ->
-                                        record.position() > afterPosition && record.wallClockMillis() > millis)
-                                .limit(1)
-                                .forEach(record -> positions.add(record.position())));
-            }
+            readPages(
+                    partition,
+                    records -> records.forEach(
+                            record -> millisByPosition.put(record.position(), record.wallClockMillis())));
         }
-        return positions.build().min();
+        return millisByPosition;
     }
 
     private static String formatEntryName(int partition, int pageIndex) {

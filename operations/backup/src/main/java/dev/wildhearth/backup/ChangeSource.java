@@ -7,7 +7,7 @@ import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Optional;
 
 /** A running world, as a continuous backup reads it. All methods may block, and any thread may call them. */
 public interface ChangeSource {
@@ -16,8 +16,13 @@ public interface ChangeSource {
     /** The result includes every edit that was saved before this call. */
     LogHead fetchHead();
 
-    /** Returns the activations of plug-ins after {@code known}, oldest first. */
-    List<PluginActivation> fetchActivations(PluginActivation known);
+    HostTime readHostTime();
+
+    /**
+     * Returns the current plug-ins if {@code head} does not name them and they differ from {@code known}: jars that were
+     * installed without a deployment, or a deployment from before the log's first record of one.
+     */
+    Optional<PluginActivation> findUnrecordedPlugins(LogHead head, PluginActivation known);
 
     /** Writes the jars of {@code version} into the empty {@code outputDirectory}. */
     void copyPlugins(String version, Path outputDirectory);

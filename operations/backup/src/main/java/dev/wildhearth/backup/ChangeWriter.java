@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.ClusterException;
@@ -16,7 +17,7 @@ import java.util.Optional;
 /** Adds change files to a series. One thread may extend the series while another fills a gap. */
 final class ChangeWriter {
     /** The end of a change file or a full backup, from which a range continues. */
-    private record Start(long position, long millis, PluginActivation plugins) {}
+    private record Start(long position, long millis, RolloutStart plugins) {}
 
     private final ChangeSource source;
     private final BackupSeries series;
@@ -38,17 +39,17 @@ final class ChangeWriter {
     }
 
     /** Saves the changes up to {@code head}. If those before the last full backup are unavailable, it leaves a gap. */
-    void saveChanges(List<Backup> fullBackups, LogHead head) throws IOException {
+    void saveChanges(List<Backup> fullBackups, LogHead head, HostTime hostTime) throws IOException {
         Start start = findStart(fullBackups.getFirst(), head.position());
         try {
-            extendSeries(start, head);
+            extendSeries(start, head, hostTime);
         } catch (BackupException | ClusterException e) {
             Backup lastFull = fullBackups.getLast();
             if (findStart(fullBackups.getFirst(), head.position()).position()
                     >= lastFull.getManifest().getPosition()) {
                 throw e;
             }
-            extendSeries(findStart(lastFull, head.position()), head);
+            extendSeries(findStart(lastFull, head.position()), head, hostTime);
         }
         endMillis = head.wallClockMillis();
         // Reads nothing, and updates the store's metric.
@@ -56,33 +57,53 @@ final class ChangeWriter {
     }
 
     /** Saves the changes that the series lacks before the full backup {@code next}, whose predecessor is {@code previous}. */
-    void fillGap(Backup previous, Manifest next) throws IOException {
+    void fillGap(Backup previous, Backup next) throws IOException {
+        Manifest manifest = next.getManifest();
         LogHead head = source.fetchHead();
-        requireWitness(head, next.getWitness());
-        Start start = findStart(previous, next.getPosition() - 1);
-        List<PluginActivation> activations = savePlugins(start);
+        requireWitness(head, manifest.getWitness());
+        Start start = findStart(previous, manifest.getPosition() - 1);
+        List<RolloutStart> rollouts = listRollouts(start, head);
+        rollouts.subList(1, rollouts.size()).removeIf(rollout -> rollout.earliestPosition() >= manifest.getPosition());
+        RolloutStart nextPlugins = archivePlugins(next);
+        if (!nextPlugins.isSameRollout(rollouts.getLast())) {
+            rollouts.add(nextPlugins.withEarliestPosition(start.position()));
+        }
+        saveJars(rollouts);
         for (ChangeFile.Range range : splitRange(
-                head, start, next.getPosition(), next.getCreationTime().toEpochMilli())) {
-            saveFile(".partial-gap", ChangeFile.formatName(range.endPosition()), range, head, activations);
+                head, start, manifest.getPosition(), manifest.getCreationTime().toEpochMilli())) {
+            saveFile(
+                    ".partial-gap",
+                    ChangeFile.formatName(range.endPosition()),
+                    range,
+                    head,
+                    rollouts,
+                    Optional.of(manifest.getHostTime()).filter(_ -> range.endPosition() == manifest.getPosition()));
         }
     }
 
     /** Returns the end of the last change file up to {@code maxPosition}, or {@code base} if that is later. */
     private Start findStart(Backup base, long maxPosition) throws IOException {
         Manifest manifest = base.getManifest();
-        Optional<ChangeFile> lastFile = series.findLastChangeFile(maxPosition).filter(file -> file.endsAfter(manifest));
+        Optional<ChangeFile> lastFile = series.findLastChangeFile(maxPosition)
+                .filter(file -> file.getRange().endPosition() >= manifest.getPosition());
         if (lastFile.isEmpty()) {
             return new Start(manifest.getPosition(), manifest.getCreationTime().toEpochMilli(), archivePlugins(base));
         }
         ChangeFile.Range range = lastFile.get().getRange();
-        List<PluginActivation> activations = lastFile.get().header().origin().activations();
-        return new Start(
-                range.endPosition(),
-                range.endMillis(),
-                activations.isEmpty() ? archivePlugins(series.findBase(range.endPosition())) : activations.getLast());
+        List<RolloutStart> rollouts = lastFile.get().header().origin().rolloutStarts();
+        if (rollouts.isEmpty()) {
+            return new Start(
+                    range.endPosition(), range.endMillis(), archivePlugins(series.findBase(range.endPosition())));
+        }
+        // A part of a split range also lists the rollouts of the later parts.
+        RolloutStart plugins = rollouts.reversed().stream()
+                .filter(rollout -> rollout.position() <= range.endPosition())
+                .findFirst()
+                .orElse(rollouts.getFirst());
+        return new Start(range.endPosition(), range.endMillis(), plugins);
     }
 
-    private PluginActivation archivePlugins(Backup backup) throws IOException {
+    private RolloutStart archivePlugins(Backup backup) throws IOException {
         List<Path> jars = backup.verifyPluginJars();
         String version = backup.computePluginVersion();
         series.getPluginArchive()
@@ -91,40 +112,68 @@ final class ChangeWriter {
                         directory ->
                                 jars.forEach(jar -> DurableFiles.copyFile(jar, directory.resolve(jar.getFileName()))));
         Manifest manifest = backup.getManifest();
-        return new PluginActivation(
-                manifest.rolloutNumber(), version, manifest.getCreationTime().toEpochMilli());
+        return new RolloutStart(manifest.rolloutNumber(), version, 0, manifest.getPosition(), 0);
     }
 
-    /** Writes nothing while the plug-ins are unavailable, because a restore takes each file's activations as complete. */
-    private void extendSeries(Start start, LogHead head) throws IOException {
+    /** Writes nothing while the plug-ins are unavailable, because a restore takes each file's rollouts as complete. */
+    private void extendSeries(Start start, LogHead head, HostTime hostTime) throws IOException {
         // A time ahead of the log's is from a wrong clock.
         endMillis = start.millis() <= head.wallClockMillis() ? start.millis() : 0;
-        List<PluginActivation> activations = savePlugins(start);
-        appendFiles(splitRange(head, start, head.position(), head.wallClockMillis()), head, activations);
+        List<RolloutStart> rollouts = listRollouts(start, head);
+        RolloutStart last = rollouts.getLast();
+        source.findUnrecordedPlugins(head, new PluginActivation(last.number(), last.version()))
+                .map(plugins -> plugins.rolloutNumber() == 0
+                        ? new RolloutStart(0, plugins.version(), start.position(), start.position(), start.millis() + 1)
+                        : new RolloutStart(
+                                plugins.rolloutNumber(), plugins.version(), start.position(), head.position(), 0))
+                .ifPresent(rollouts::add);
+        saveJars(rollouts);
+        for (ChangeFile.Range range : splitRange(head, start, head.position(), head.wallClockMillis())) {
+            String name = ChangeFile.formatNextName(series.listChangeFiles(), range);
+            saveFile(
+                    ".partial",
+                    name,
+                    range,
+                    head,
+                    rollouts,
+                    Optional.of(hostTime).filter(_ -> range.endPosition() == head.position()));
+        }
     }
 
-    /** Returns the plug-ins of {@code start} and all later ones. One without a time counts from {@code start}. */
-    private List<PluginActivation> savePlugins(Start start) {
-        var activations = new ArrayList<>(List.of(start.plugins()));
-        List<PluginActivation> laterActivations = source.fetchActivations(start.plugins());
-        for (PluginActivation activation : laterActivations) {
+    /** Returns a modifiable list of the plug-ins of {@code start}, and the later deployments that {@code head} has. */
+    private static List<RolloutStart> listRollouts(Start start, LogHead head) {
+        List<RolloutStart> recorded = head.rolloutStarts();
+        int firstIndex = recorded.indexOf(start.plugins()) + 1;
+        if (firstIndex == 0) {
+            // The plug-ins of start are from a full backup or an earlier format, or the log has lost their record.
+            firstIndex = (int) recorded.stream()
+                    .takeWhile(rollout -> rollout.position() < start.position())
+                    .count();
+            if (firstIndex > 0 && !recorded.get(firstIndex - 1).isSameRollout(start.plugins())) {
+                firstIndex--;
+            }
+        }
+        var rollouts = new ArrayList<>(List.of(start.plugins()));
+        recorded.stream()
+                .skip(firstIndex)
+                .filter(rollout -> rollout.number() > 0)
+                .forEach(rollouts::add);
+        return rollouts;
+    }
+
+    /** The jars of the first of {@code rollouts} were saved earlier. */
+    private void saveJars(List<RolloutStart> rollouts) {
+        for (RolloutStart rollout : rollouts.subList(1, rollouts.size())) {
             try {
                 series.getPluginArchive()
-                        .saveVersion(
-                                activation.version(), directory -> source.copyPlugins(activation.version(), directory));
+                        .saveVersion(rollout.version(), directory -> source.copyPlugins(rollout.version(), directory));
             } catch (ClusterException e) {
                 // Workers delete old versions. Only the restores that need such a version fail.
-                if (activation.equals(laterActivations.getLast())) {
+                if (rollout.equals(rollouts.getLast())) {
                     throw e;
                 }
             }
-            activations.add(
-                    activation.wallClockMillis() > 0
-                            ? activation
-                            : new PluginActivation(
-                                    activation.rolloutNumber(), activation.version(), start.millis() + 1));
         }
-        return activations;
     }
 
     /** Returns at least one range, which may be empty. Only the last reaches {@code targetMillis}. */
@@ -145,17 +194,14 @@ final class ChangeWriter {
         return ranges;
     }
 
-    private void appendFiles(List<ChangeFile.Range> ranges, LogHead head, List<PluginActivation> activations)
-            throws IOException {
-        for (ChangeFile.Range range : ranges) {
-            String name = ChangeFile.formatNextName(series.listChangeFiles(), range);
-            saveFile(".partial", name, range, head, activations);
-        }
-    }
-
     /** The file gets its name once it is durable, and the log is known not to have been rolled back during the reads. */
     private void saveFile(
-            String partialName, String name, ChangeFile.Range range, LogHead head, List<PluginActivation> activations)
+            String partialName,
+            String name,
+            ChangeFile.Range range,
+            LogHead head,
+            List<RolloutStart> rollouts,
+            Optional<HostTime> endHostTime)
             throws IOException {
         Path partialFile = series.getChangeDirectory().resolve(partialName);
         LogWitness witness = head.createWitness(range.endPosition());
@@ -163,7 +209,8 @@ final class ChangeWriter {
                 partialFile,
                 source.getWorld(),
                 range,
-                new ChangeFile.Origin(witness.incarnation(), activations),
+                new ChangeFile.Origin(witness.incarnation(), rollouts),
+                endHostTime,
                 source.getThreadCount(),
                 (partition, consumer) -> readPartition(partition, range, consumer));
         requireWitness(source.fetchHead(), witness);

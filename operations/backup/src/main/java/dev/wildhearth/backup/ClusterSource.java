@@ -8,7 +8,6 @@ import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
-import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
@@ -18,7 +17,6 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -61,40 +59,31 @@ public final class ClusterSource implements ChangeSource {
     }
 
     @Override
-    public List<PluginActivation> fetchActivations(PluginActivation known) {
-        var fetcher = new PluginFetcher(cluster);
-        PluginRollout rollout = fetcher.findReplicatedRollout(PLUGIN_TIMEOUT)
-                .orElseThrow(() -> new ClusterException(
-                        "neither the lock service nor the commit log reports the deployed plug-ins"));
-        if (rollout.number() == 0) {
-            // Workers that differ are being restarted with other jars, which count once all run them.
-            var jarLists = RunningPlugins.groupWorkers(cluster, INSTALLED_PLUGIN_TIMEOUT)
-                    .keySet();
-            return jarLists.stream()
-                    .map(PluginProtocol::computeVersion)
-                    .filter(version -> jarLists.size() == 1 && !version.equals(known.version()))
-                    .map(version -> new PluginActivation(0, version, 0))
-                    .toList();
+    public HostTime readHostTime() {
+        return HostTime.readClocks();
+    }
+
+    @Override
+    public Optional<PluginActivation> findUnrecordedPlugins(LogHead head, PluginActivation known) {
+        if (head.rolloutStarts().isEmpty()) {
+            PluginRollout rollout = fetchRollout();
+            if (rollout.number() > 0) {
+                return Optional.of(new PluginActivation(rollout.number(), rollout.version()))
+                        .filter(activation -> !activation.equals(known));
+            }
+        } else if (head.rolloutStarts().getLast().number() > 0) {
+            return Optional.empty();
         }
-        if (isActivationOf(known, rollout)) {
-            return List.of();
-        }
-        // Nodes record an activation shortly after its rollout completes.
-        return Polling.waitForValue(
-                        () -> Optional.of(fetcher.fetchActivations(
-                                        PLUGIN_TIMEOUT,
-                                        activation ->
-                                                !activation.conflictsWithRollout(rollout.number(), rollout.version())))
-                                .filter(activations -> !rollout.isComplete()
-                                        || activations.stream()
-                                                .anyMatch(activation -> isActivationOf(activation, rollout))),
-                        PLUGIN_TIMEOUT,
-                        () -> "no node reports when the plug-ins were deployed; start a worker: version="
-                                + rollout.version())
-                .stream()
-                .filter(activation ->
-                        activation.rolloutNumber() > known.rolloutNumber() || isActivationOf(activation, rollout))
-                .toList();
+        // Workers that differ are being restarted with other jars, which count once all run them.
+        var jarLists =
+                RunningPlugins.groupWorkers(cluster, INSTALLED_PLUGIN_TIMEOUT).keySet();
+        return jarLists.stream()
+                .map(PluginProtocol::computeVersion)
+                .filter(version -> jarLists.size() == 1 && !version.equals(known.version()))
+                .findFirst()
+                // The workers may already run a deployment that follows the head.
+                .filter(_ -> fetchRollout().number() == 0)
+                .map(version -> new PluginActivation(0, version));
     }
 
     @Override
@@ -115,7 +104,7 @@ public final class ClusterSource implements ChangeSource {
     @Override
     public Manifest writeFullBackup(Path directory, LogWitness predecessor) throws IOException {
         try (var connections = new Cluster(cluster.getDirectory())) {
-            MarkerSnapshot snapshot = BackupWriter.findResumableBackup(directory)
+            MarkerSnapshot snapshot = BackupWriter.findResumableBackup(directory, readHostTime())
                     .filter(manifest -> manifest.world().equals(getWorld()))
                     .flatMap(manifest -> MarkerSnapshot.reopen(connections, manifest))
                     .orElseGet(() -> MarkerSnapshot.capture(connections));
@@ -139,8 +128,10 @@ public final class ClusterSource implements ChangeSource {
         return cluster.getConfig().getNodes(Role.CHUNKSTORE).size();
     }
 
-    private static boolean isActivationOf(PluginActivation activation, PluginRollout rollout) {
-        return activation.rolloutNumber() == rollout.number()
-                && activation.version().equals(rollout.version());
+    private PluginRollout fetchRollout() {
+        return new PluginFetcher(cluster)
+                .findReplicatedRollout(PLUGIN_TIMEOUT)
+                .orElseThrow(() -> new ClusterException(
+                        "neither the lock service nor the commit log reports the deployed plug-ins"));
     }
 }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -29,10 +28,14 @@ public final class ContinuousBackup implements AutoCloseable {
     /**
      * When full backups are taken and deleted.
      *
+     * @param interval the least time between two calls of {@link #updateSeries}
      * @param fullInterval the age of the last full backup at which the next starts
      * @param retention how far back a restore can go
      */
-    public record Schedule(Duration fullInterval, Duration retention) {}
+    public record Schedule(Duration interval, Duration fullInterval, Duration retention) {}
+
+    /** The position and time up to which the series is complete, and this host's time then. */
+    public record Update(LogHead head, HostTime hostTime) {}
 
     private final ChangeSource source;
     private final BackupTimelines timelines;
@@ -70,7 +73,7 @@ public final class ContinuousBackup implements AutoCloseable {
     /** Takes a new full backup on this thread. The backup then continues from it, also after a gap or a rollback of the log. */
     public void writeFullBackup() throws IOException {
         LogHead head = source.fetchHead();
-        pruneFiles(head, Instant.now());
+        pruneFiles(head, source.readHostTime());
         Path directory = series.selectNewFullDirectory();
         // An interrupted full backup may precede the gap.
         series.findInterruptedDirectory().ifPresent(DurableFiles::deleteAtomically);
@@ -87,29 +90,27 @@ public final class ContinuousBackup implements AutoCloseable {
      * Prunes the backup, starts a full backup if one is due, and saves the new changes. It also starts one if only an
      * unavailable store can confirm those changes; a later call continues from it.
      *
-     * @param hostTime this host's time, which can only postpone pruning
-     * @return the position and time up to which the series is complete
      * @throws BackupException if the stores no longer have a change that the series lacks, or the log was rolled back
      */
-    public LogHead updateSeries(Instant hostTime) throws IOException, InterruptedException {
+    public Update updateSeries() throws IOException, InterruptedException {
         // Listed first, so that no full backup is ahead of the head.
         List<Backup> fullBackups = series.listFullBackups();
         LogHead head = source.fetchHead();
+        HostTime hostTime = source.readHostTime();
         for (LogWitness witness : listWitnesses(fullBackups)) {
             ChangeWriter.requireWitness(head, witness);
         }
         LogWitness headWitness = head.createWitness(head.position());
         if (fullBackups.isEmpty()) {
             source.writeFullBackup(series.selectFullDirectory(), headWitness);
-            return updateSeries(hostTime);
+            return updateSeries();
         }
         pruneFiles(head, hostTime);
-        Duration fullAge = Duration.between(fullBackups.getLast().getManifest().getCreationTime(), head.getTime());
-        if (fullAge.abs().compareTo(schedule.fullInterval()) >= 0) {
+        if (measureAge(series, fullBackups.getLast().getManifest(), hostTime).compareTo(schedule.fullInterval()) >= 0) {
             startFullBackup(headWitness);
         }
         try {
-            writer.saveChanges(fullBackups, head);
+            writer.saveChanges(fullBackups, head, hostTime);
         } catch (ClusterException e) {
             if (e.getCause() instanceof UnconfirmedRecordsException) {
                 // The available stores have one independent copy of these changes, but a majority for the resources.
@@ -124,7 +125,7 @@ public final class ContinuousBackup implements AutoCloseable {
             gapFilling = executor.submit(() -> fillGaps(fullBackups));
         }
         collectFullBackupResult();
-        return head;
+        return new Update(head, hostTime);
     }
 
     @Override
@@ -165,12 +166,24 @@ public final class ContinuousBackup implements AutoCloseable {
         return witnesses;
     }
 
-    /** Deletes only what has expired by the clocks of both the log and this host. */
-    private void pruneFiles(LogHead head, Instant hostTime) throws IOException {
-        timelines.pruneFiles(manifest -> !manifest.getCreationTime()
-                        .plus(schedule.retention())
-                        .isAfter(head.getTime())
-                && !manifest.getHostCreationTime().plus(schedule.retention()).isAfter(hostTime));
+    /** The wall clocks of the log and this host can only postpone the deletion. */
+    private void pruneFiles(LogHead head, HostTime hostTime) throws IOException {
+        long retentionMillis = schedule.retention().toMillis();
+        timelines.pruneFiles((timeline, manifest) ->
+                head.wallClockMillis() - manifest.getCreationTime().toEpochMilli() >= retentionMillis
+                        && hostTime.wallClockMillis() - manifest.getHostTime().wallClockMillis() >= retentionMillis
+                        && measureAge(timeline, manifest, hostTime).compareTo(schedule.retention()) >= 0);
+    }
+
+    /** Reads no wall clock. After a reboot, or on another host, each later change file counts as one interval. */
+    private Duration measureAge(BackupSeries timeline, Manifest manifest, HostTime hostTime) {
+        return hostTime.measureMillisSince(manifest.getHostTime())
+                .map(Duration::ofMillis)
+                .orElseGet(() -> schedule.interval()
+                        .multipliedBy(timeline.listChangeFiles().stream()
+                                .filter(file -> ChangeFile.parseEndPosition(file) >= manifest.getPosition())
+                                .skip(1)
+                                .count()));
     }
 
     private void fillGaps(List<Backup> fullBackups) {
@@ -181,7 +194,7 @@ public final class ContinuousBackup implements AutoCloseable {
                 if (previous.getManifest().getPosition() < next.getPosition()
                         && settledPositions.add(next.getPosition())
                         && !series.hasChangesAt(next.getPosition())) {
-                    writer.fillGap(previous, next);
+                    writer.fillGap(previous, fullBackups.get(index));
                 }
             } catch (ClusterException _) {
                 settledPositions.remove(next.getPosition());

@@ -21,6 +21,8 @@ import java.time.Instant;
  *
  * @param createdAt the time of the marker by the commit log's clock, in ISO 8601 form
  * @param hostCreatedAt the same moment by the clock of the host that wrote the backup
+ * @param hostBootId the origin of {@code hostUptimeMillis}; empty before format version 3
+ * @param hostUptimeMillis the same moment by that host's monotonic clock
  * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the marker's position, or 0 if unknown
  * @param rolloutNumber the deployment of the backup's plug-ins, or 0 if none is known
  * @param census the stores' own count at the marker, which is not derived from the backup's files
@@ -29,12 +31,14 @@ public record Manifest(
         int formatVersion,
         String createdAt,
         String hostCreatedAt,
+        String hostBootId,
+        long hostUptimeMillis,
         long logIncarnation,
         long rolloutNumber,
         WorldSettings world,
         Census census) {
     static final String FILE_NAME = "manifest.json";
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     /** Writes record components only, and no derived property. */
     private static final ObjectMapper MAPPER = JsonMapper.builder()
@@ -45,13 +49,17 @@ public record Manifest(
     static Manifest readFrom(Path directory) throws IOException {
         JsonNode document = MAPPER.readTree(Files.readString(directory.resolve(FILE_NAME)));
         int version = document.path("format_version").asInt();
-        if (version == 1 && document instanceof ObjectNode fields) {
+        if (version < 1 || version > FORMAT_VERSION || !(document instanceof ObjectNode fields)) {
+            throw new BackupException("unsupported backup format: format_version=%d supported_version=%d"
+                    .formatted(version, FORMAT_VERSION));
+        }
+        if (version < 2) {
             fields.put("host_created_at", fields.path("created_at").asText())
                     .put("log_incarnation", 0)
                     .put("rollout_number", 0);
-        } else if (version != FORMAT_VERSION) {
-            throw new BackupException("unsupported backup format: format_version=%d supported_version=%d"
-                    .formatted(version, FORMAT_VERSION));
+        }
+        if (version < 3) {
+            fields.put("host_boot_id", "").put("host_uptime_millis", 0);
         }
         return MAPPER.treeToValue(document, Manifest.class);
     }
@@ -64,8 +72,8 @@ public record Manifest(
         return Instant.parse(createdAt);
     }
 
-    Instant getHostCreationTime() {
-        return Instant.parse(hostCreatedAt);
+    HostTime getHostTime() {
+        return new HostTime(Instant.parse(hostCreatedAt).toEpochMilli(), hostBootId, hostUptimeMillis);
     }
 
     LogWitness getWitness() {

@@ -1,6 +1,7 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
@@ -23,18 +24,20 @@ import java.util.function.Supplier;
 
 /** The snapshots that the stores of a running cluster keep at a marker. */
 public record MarkerSnapshot(
-        Cluster cluster, AdminSession session, long position, LogHead head, PluginActivation plugins)
+        Cluster cluster, AdminSession session, long position, LogHead head, HostTime hostTime, PluginActivation plugins)
         implements WorldSnapshot {
     private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(5);
+    static final PluginActivation INSTALLED_PLUGINS = new PluginActivation(0, "");
 
     /** The result includes every edit that was saved before this call. */
     public static MarkerSnapshot capture(Cluster cluster) {
         AdminSession session = AdminSession.open(cluster);
         while (true) {
-            PluginActivation plugins = fetchPlugins(cluster);
-            var snapshot = new MarkerSnapshot(cluster, session, session.holdMarker(), session.fetchLogHead(), plugins);
-            if (fetchPlugins(cluster).rolloutNumber() == plugins.rolloutNumber()) {
+            PluginActivation plugins = fetchPlugins(cluster, session.fetchLogHead());
+            var snapshot = new MarkerSnapshot(
+                    cluster, session, session.holdMarker(), session.fetchLogHead(), HostTime.readClocks(), plugins);
+            if (fetchPlugins(cluster, snapshot.head).equals(plugins)) {
                 return snapshot;
             }
         }
@@ -43,8 +46,9 @@ public record MarkerSnapshot(
     /** Returns the snapshots of an interrupted backup, if the stores still keep them and its plug-ins are still deployed. */
     static Optional<MarkerSnapshot> reopen(Cluster cluster, Manifest manifest) {
         AdminSession session = AdminSession.open(cluster);
+        LogHead head = session.fetchLogHead();
         var snapshot = new MarkerSnapshot(
-                cluster, session, manifest.getPosition(), session.fetchLogHead(), fetchPlugins(cluster));
+                cluster, session, manifest.getPosition(), head, HostTime.readClocks(), fetchPlugins(cluster, head));
         return BackupWriter.isSameSnapshot(manifest, snapshot) && session.tryHoldMarker(manifest.getPosition())
                 ? Optional.of(snapshot)
                 : Optional.empty();
@@ -90,31 +94,36 @@ public record MarkerSnapshot(
         var _ = PluginSnapshot.copyInstalledJars(cluster.getDirectory(), outputDirectory);
     }
 
-    private static PluginActivation fetchPlugins(Cluster cluster) {
+    /** Prefers the log's record, because a rollout that the lock service has may not have taken effect yet. */
+    private static PluginActivation fetchPlugins(Cluster cluster, LogHead head) {
+        if (!head.rolloutStarts().isEmpty()) {
+            RolloutStart start = head.rolloutStarts().getLast();
+            return new PluginActivation(start.number(), start.version());
+        }
         var fetcher = new PluginFetcher(cluster);
         return selectPlugins(
                 fetcher.findReplicatedRollout(ROLLOUT_TIMEOUT),
                 () -> RunningPlugins.groupWorkers(cluster, WORKER_TIMEOUT).isEmpty()
                         ? Optional.empty()
-                        : Optional.of(fetcher.fetchActivations(WORKER_TIMEOUT, _ -> true)));
+                        : Optional.of(
+                                fetcher.findLatestActivation(WORKER_TIMEOUT).orElse(INSTALLED_PLUGINS)));
     }
 
     /**
      * Falls back to the workers' latest activation, so that a world whose lock service is lost can be backed up.
      *
      * @param rollout empty if neither the lock service nor the commit log reports it
-     * @param workerActivations oldest first; an empty optional if no worker answers
+     * @param latestActivation empty if no worker answers
      */
     static PluginActivation selectPlugins(
-            Optional<PluginRollout> rollout, Supplier<Optional<List<PluginActivation>>> workerActivations) {
+            Optional<PluginRollout> rollout, Supplier<Optional<PluginActivation>> latestActivation) {
         if (rollout.isPresent()) {
-            return new PluginActivation(rollout.get().number(), rollout.get().version(), 0);
+            return new PluginActivation(rollout.get().number(), rollout.get().version());
         }
-        List<PluginActivation> activations = workerActivations
+        return latestActivation
                 .get()
                 .orElseThrow(
                         () -> new ClusterException(
                                 "the lock service has no leader and no worker answers, so the deployed plug-ins are unknown; start the workers"));
-        return activations.isEmpty() ? new PluginActivation(0, "", 0) : activations.getLast();
     }
 }

@@ -1,19 +1,19 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ItemCounter;
-import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /** The world at one log position: a full backup, and the changes after it. */
 public final class RestorePoint {
@@ -27,22 +27,50 @@ public final class RestorePoint {
     private final Backup base;
     private final List<ChangeFile> changeFiles;
     private final long position;
-    private final OptionalLong requestedMillis;
+    private final PluginChoice plugins;
 
-    RestorePoint(Backup base, List<ChangeFile> changeFiles, long position) {
-        this(base, changeFiles, position, OptionalLong.empty());
-    }
-
-    /** {@code requestedMillis} selects among the plug-ins that ran while the log was at {@code position}. */
-    RestorePoint(Backup base, List<ChangeFile> changeFiles, long position, OptionalLong requestedMillis) {
+    private RestorePoint(Backup base, List<ChangeFile> changeFiles, long position, PluginChoice plugins) {
         this.base = base;
         this.changeFiles = changeFiles;
         this.position = position;
-        this.requestedMillis = requestedMillis;
+        this.plugins = plugins;
     }
 
     public static RestorePoint of(Backup backup) {
-        return new RestorePoint(backup, List.of(), backup.getManifest().getPosition());
+        return atPosition(backup, List.of(), backup.getManifest().getPosition());
+    }
+
+    /** Has the plug-ins that ran the batch at {@code position}, which is in the last of {@code changeFiles}. */
+    static RestorePoint atPosition(Backup base, List<ChangeFile> changeFiles, long position) {
+        return new RestorePoint(
+                base,
+                changeFiles,
+                position,
+                selectPlugins(changeFiles, start -> PluginChoice.getStatus(start, position)));
+    }
+
+    /** Also has the plug-ins that were deployed after the batch at {@code position}, where {@code changeFiles} end. */
+    static RestorePoint atEnd(Backup base, List<ChangeFile> changeFiles, long position) {
+        return new RestorePoint(
+                base,
+                changeFiles,
+                position,
+                selectPlugins(
+                        changeFiles,
+                        start -> start.position() <= position
+                                ? PluginChoice.Status.STARTED
+                                : PluginChoice.getStatus(start, position)));
+    }
+
+    /** Selects {@code version} where the backup does not record which of several versions ran. */
+    public RestorePoint withPluginVersion(String version) throws IOException {
+        return plugins.candidates().isEmpty() && base.computePluginVersion().equals(version)
+                ? this
+                : withPlugins(plugins.selectVersion(version));
+    }
+
+    RestorePoint withPlugins(PluginChoice newPlugins) {
+        return new RestorePoint(base, changeFiles, position, newPlugins);
     }
 
     public Backup getBase() {
@@ -59,8 +87,8 @@ public final class RestorePoint {
      */
     public Census verifyContents(ProgressListener progress) throws IOException {
         var _ = base.verifyPluginJars();
-        for (PluginActivation activation : new LinkedHashSet<>(listActivations())) {
-            var _ = getPluginArchive().verifyJars(activation.version());
+        for (String version : listPluginVersions()) {
+            var _ = getPluginArchive().verifyJars(version);
         }
         var _ = base.verifyTerrainJar();
         int partitionCount = base.getManifest().world().partitionCount();
@@ -87,18 +115,22 @@ public final class RestorePoint {
 
     /** Returns the jars that the workers ran at this point. */
     List<Path> verifyPluginJars() throws IOException {
-        Optional<PluginActivation> activation = findLastActivation();
-        return activation.isPresent()
-                ? getPluginArchive().verifyJars(activation.get().version())
-                : base.verifyPluginJars();
+        Optional<RolloutStart> rollout = plugins.requireRollout(position);
+        return rollout.isPresent() ? getPluginArchive().verifyJars(rollout.get().version()) : base.verifyPluginJars();
     }
 
     /** Returns whether the jars of {@link #verifyPluginJars} are known to have been deployed. */
     boolean hasDeployedPlugins() throws IOException {
-        return findLastActivation()
-                        .map(PluginActivation::rolloutNumber)
+        return plugins.requireRollout(position)
+                        .map(RolloutStart::number)
                         .orElse(base.getManifest().rolloutNumber())
                 > 0;
+    }
+
+    /** Returns the version of the jars of {@link #verifyPluginJars}. */
+    String findPluginVersion() throws IOException {
+        Optional<RolloutStart> rollout = plugins.requireRollout(position);
+        return rollout.isPresent() ? rollout.get().version() : base.computePluginVersion();
     }
 
     /** Compares the subtotals of all partitions with the manifest, and returns the census at this point. */
@@ -141,18 +173,19 @@ public final class RestorePoint {
         return new Subtotals(baseCounter.toSubtotal(), resultCounter.toSubtotal());
     }
 
-    private Optional<PluginActivation> findLastActivation() throws IOException {
-        for (PluginActivation activation : listActivations().reversed()) {
-            if (includesTime(activation.wallClockMillis())) {
-                return Optional.of(activation);
-            }
-        }
-        return Optional.empty();
+    /** Each file lists the plug-ins at its start too, so the last one decides. */
+    private static PluginChoice selectPlugins(
+            List<ChangeFile> files, Function<RolloutStart, PluginChoice.Status> statusGetter) {
+        return files.isEmpty()
+                ? PluginChoice.FULL_BACKUP
+                : PluginChoice.FULL_BACKUP.applyRollouts(files.getLast(), statusGetter);
     }
 
-    private List<PluginActivation> listActivations() {
+    private List<String> listPluginVersions() {
         return changeFiles.stream()
-                .flatMap(file -> file.header().origin().activations().stream())
+                .flatMap(file -> file.header().origin().rolloutStarts().stream())
+                .map(RolloutStart::version)
+                .distinct()
                 .toList();
     }
 
@@ -162,19 +195,6 @@ public final class RestorePoint {
 
     private PluginArchive getPluginArchive() {
         return getSeries().getPluginArchive();
-    }
-
-    private boolean includesTime(long millis) throws IOException {
-        if (requestedMillis.isPresent()) {
-            return millis <= requestedMillis.getAsLong();
-        }
-        for (ChangeFile file : changeFiles.reversed()) {
-            if ((file.getRange().endPosition() <= position && file.getRange().endMillis() >= millis)
-                    || file.hasRecordAfter(millis - 1, position)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void sortDeltas(int partition, DeltaSorter deltas) throws IOException {

@@ -101,8 +101,8 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         Path stagedRoot = stagingDirectory.resolve("cluster");
         Path requestFile = stagingDirectory.resolve(REQUEST_FILE_NAME);
         // By default, each attempt selects other ports.
-        String request =
-                point.describeContents() + "\n" + config.withBasePort(1).toYaml();
+        String request = point.describeContents() + " plugin_version=" + point.findPluginVersion() + "\n"
+                + config.withBasePort(1).toYaml();
         if (Files.exists(stagedRoot)
                 && Files.exists(requestFile)
                 && DurableFiles.readText(requestFile).equals(request)) {

@@ -15,6 +15,9 @@ public interface WorldSnapshot {
     /** Returns the log's head just after {@link #position} was assigned. */
     LogHead head();
 
+    /** Returns this host's time just after {@link #head} was read. */
+    HostTime hostTime();
+
     /** Returns the number of the deployment that {@link #copyPlugins} copies, or 0 if nothing was deployed. */
     long getRolloutNumber();
 

@@ -79,9 +79,10 @@ class BackupTest {
     @Test
     void refusesUnknownFormatVersion() throws IOException {
         Manifest manifest = Manifest.readFrom(backupDirectory);
-        replaceManifest(new Manifest(3, manifest.createdAt(), manifest.createdAt(), 0, 0, WORLD, manifest.census()));
+        replaceManifest(
+                new Manifest(4, manifest.createdAt(), manifest.createdAt(), "", 0, 0, 0, WORLD, manifest.census()));
 
-        assertThatThrownBy(this::verifyBackup).hasMessageContaining("format_version=3");
+        assertThatThrownBy(this::verifyBackup).hasMessageContaining("format_version=4");
     }
 
     @Test
@@ -108,6 +109,20 @@ class BackupTest {
         new BackupWriter(new InMemorySnapshot(WORLD, 11, 22, 22), source, 1 << 20, 3, NO_PROGRESS).writeBackup(volume);
 
         assertThat(Backup.open(volume).getManifest().getPosition()).isEqualTo(11);
+    }
+
+    @Test
+    void resumesNoBackupAfterWallClockHasSteppedBack() throws IOException {
+        Path output = root.resolve("interrupted");
+        var writer = new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, 1, (_, _, _) -> {
+            throw new IllegalStateException("interrupted");
+        });
+        assertThatThrownBy(() -> writer.writeBackup(output)).hasMessage("interrupted");
+        HostTime now = HostTime.readClocks();
+        var hourLater = new HostTime(now.wallClockMillis(), now.bootId(), now.uptimeMillis() + 3_600_000);
+
+        assertThat(BackupWriter.findResumableBackup(output, now)).isPresent();
+        assertThat(BackupWriter.findResumableBackup(output, hourLater)).isEmpty();
     }
 
     @Test
@@ -157,7 +172,7 @@ class BackupTest {
                 .skip(1)
                 .map(target::getBootstrapDirectory)
                 .forEach(DurableFiles::deleteRecursively);
-        var otherPoint = new RestorePoint(point.getBase(), List.of(), 11);
+        var otherPoint = RestorePoint.atPosition(point.getBase(), List.of(), 11);
         assertThatThrownBy(() -> new StoreLoader(otherPoint, target).loadStores(NO_PROGRESS))
                 .hasMessageContaining("position=11");
 
@@ -197,7 +212,15 @@ class BackupTest {
     @Test
     void leavesNothingIfRestoredCensusDiffers() throws IOException {
         replaceManifest(new Manifest(
-                2, Instant.EPOCH.toString(), Instant.EPOCH.toString(), 0, 0, WORLD, new ItemCounter().toCensus(10)));
+                2,
+                Instant.EPOCH.toString(),
+                Instant.EPOCH.toString(),
+                "",
+                0,
+                0,
+                0,
+                WORLD,
+                new ItemCounter().toCensus(10)));
 
         assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("census differs");
         assertThat(DurableFiles.listDirectory(root)).containsExactly(backupDirectory, source.root());

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,7 +170,7 @@ class ContinuousBackupTest {
             Instant deadline = Instant.now().plusSeconds(30);
             while (series.listFullBackups().size() < 2 && Instant.now().isBefore(deadline)) {
                 try {
-                    backup.updateSeries(Instant.now());
+                    backup.updateSeries();
                 } catch (ClusterException e) {
                     errorMessages.add(String.valueOf(e.getMessage()));
                 }
@@ -208,11 +209,11 @@ class ContinuousBackupTest {
         world.appendEmptyBatches(ContinuousBackup.MAX_POSITIONS_PER_FILE);
         world.appendBatches(5);
         Instant outageTime = world.getTime(0).plusSeconds(1);
-        world.logClockOffset = Duration.ofSeconds(2);
+        world.advanceTime(Duration.ofSeconds(2));
 
         try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
             backup.writeFullBackup();
-            backup.updateSeries(Instant.now());
+            backup.updateSeries();
         }
 
         assertThat(series.listChangeFiles())
@@ -224,12 +225,12 @@ class ContinuousBackupTest {
     @Test
     void prunesOnlyWhatNextFullBackupReplaces() throws Exception {
         try (ContinuousBackup backup = openBackup(FOREVER, Duration.ZERO)) {
-            backup.updateSeries(world.getTime(25));
+            backup.updateSeries();
         }
         assertRestores(series.findPoint(6), 6);
 
         try (ContinuousBackup backup = openBackup(Duration.ofHours(1), FOREVER)) {
-            backup.updateSeries(world.getTime(25));
+            backup.updateSeries();
             Polling.waitUntil(
                     () -> Backup.isComplete(series.directory().resolve("full-000002")),
                     Duration.ofMinutes(1),
@@ -240,10 +241,10 @@ class ContinuousBackupTest {
         assertRestores(series.findPoint(6), 6);
 
         try (ContinuousBackup backup = openBackup(FOREVER, Duration.ofHours(1))) {
-            backup.updateSeries(world.getTime(30));
+            backup.updateSeries();
         }
         assertThat(series.listFullBackups()).hasSize(1);
-        assertThat(series.listChangeFiles()).map(ChangeFile::parseEndPosition).containsExactly(30L, 30L);
+        assertThat(series.listChangeFiles()).map(ChangeFile::parseEndPosition).containsExactly(25L, 25L, 25L, 30L, 30L);
         assertRestores(series.findPoint(27), 27);
     }
 
@@ -261,10 +262,10 @@ class ContinuousBackupTest {
 
         var timelines = new BackupTimelines(series.directory());
         assertRestores(timelines.listSeries().getLast().findLatestPoint(), 22L + newBatchCount);
-        assertRestores(timelines.findSeries(world.getTime(18)).findPoint(world.getTime(18)), 18);
+        assertRestores(timelines.findPoint(world.getTime(18)), 18);
         assertThat(readStates(series.findLatestPoint()).values()).containsExactlyElementsOf(discardedStates);
 
-        pruneSeries(Duration.ZERO, world.getTime(40));
+        pruneSeries(Duration.ZERO);
         assertThat(timelines.listSeries()).containsExactly(timelines.getSeries(2));
         updateSeries();
         assertRestores(timelines.getSeries(2).findLatestPoint(), 22L + newBatchCount);
@@ -294,14 +295,14 @@ class ContinuousBackupTest {
         try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
             backup.writeFullBackup();
             world.appendBatches(5);
-            backup.updateSeries(Instant.now());
+            backup.updateSeries();
             assertRestores(series.findLatestPoint(), 40);
             assertThatThrownBy(() -> series.findPoint(30)).hasMessageContaining("gap");
 
             world.unavailablePosition = 0;
             Instant deadline = Instant.now().plusSeconds(60);
             while (!series.hasChangesAt(30) && Instant.now().isBefore(deadline)) {
-                backup.updateSeries(Instant.now());
+                backup.updateSeries();
             }
         }
         assertRestores(series.findPoint(30), 30);
@@ -342,13 +343,20 @@ class ContinuousBackupTest {
     void restoresTimeAfterClocksWereAheadOnce() throws Exception {
         world.appendBatches(2);
         world.logClockOffset = Duration.ofDays(8);
-        pruneSeries(FOREVER, world.getTime(27).plus(world.logClockOffset));
+        world.hostClockOffset = world.logClockOffset;
+        updateSeries();
+        world.hostClockOffset = Duration.ZERO;
         world.logClockOffset = Duration.ZERO;
         world.appendBatches(8);
         updateSeries();
+        world.appendBatches(5);
+        updateSeries();
 
-        assertRestores(series.findPoint(world.getTime(32)), 32);
-        assertThatThrownBy(() -> series.findPoint(world.getTime(36))).hasMessageContaining("ends before");
+        assertRestores(series.findPoint(world.getTime(22)), 22);
+        assertThatThrownBy(() -> series.findPoint(world.getTime(32)))
+                .hasMessageContainingAll("has stepped", "position_by_workers=32");
+        assertRestores(series.findPoint(world.getTime(37)), 37);
+        assertThatThrownBy(() -> series.findPoint(world.getTime(41))).hasMessageContaining("ends before");
     }
 
     @Test
@@ -360,19 +368,158 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void prunesOnlyWhatBothClocksCallExpired() throws Exception {
+    void prunesNothingWhileWallClocksAreAhead() throws Exception {
         writeFullBackup();
-        pruneSeries(Duration.ofDays(7), Instant.now().plus(Duration.ofDays(30)));
+        world.hostClockOffset = Duration.ofDays(30);
+        pruneSeries(Duration.ofDays(7));
         world.logClockOffset = Duration.ofDays(30);
-        pruneSeries(Duration.ofDays(7), Instant.now());
+        pruneSeries(Duration.ofDays(7));
+        world.hostBootCount++;
+        pruneSeries(Duration.ofDays(7));
+        world.hostClockOffset = Duration.ZERO;
+        pruneSeries(Duration.ofDays(7));
 
         assertRestores(series.findPoint(6), 6);
     }
 
     @Test
+    void prunesNothingBeforeFullBackupWhoseClocksWereBehind() throws Exception {
+        world.logClockOffset = Duration.ofDays(-30);
+        world.hostClockOffset = world.logClockOffset;
+        writeFullBackup();
+        world.logClockOffset = Duration.ZERO;
+        world.hostClockOffset = Duration.ZERO;
+
+        pruneSeries(Duration.ofDays(7));
+
+        assertRestores(series.findPoint(6), 6);
+    }
+
+    @Test
+    void prunesByCountOfChangeFilesAfterReboot() throws Exception {
+        writeFullBackup();
+        world.hostBootCount++;
+        for (int intervalCount = 1; intervalCount <= 7; intervalCount++) {
+            assertThat(series.listFullBackups()).hasSize(2);
+            world.advanceTime(Duration.ofSeconds(10));
+            pruneSeries(Duration.ofMinutes(1));
+        }
+
+        assertThat(series.listFullBackups()).hasSize(1);
+    }
+
+    @Test
+    void omitsNoEditsAfterBatchOfWorkerWhoseClockWasAhead() throws Exception {
+        world.appendBatches(1);
+        world.setWorkerClockOffset(Duration.ofHours(16));
+        world.appendBatches(1);
+        world.setWorkerClockOffset(Duration.ZERO);
+        for (int fileCount = 0; fileCount < 2; fileCount++) {
+            world.appendBatches(10);
+            updateSeries();
+        }
+
+        assertRestores(series.findPoint(world.getTime(40)), 40);
+        assertThatThrownBy(() -> series.findPoint(world.getTime(30)))
+                .hasMessageContainingAll("--position", "position_by_workers=26", "max_position_by_log=37");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTimeBeyondEndIfClockWasAheadForLastFile(boolean isHostClockAhead) throws Exception {
+        world.appendBatches(2);
+        world.logClockOffset = Duration.ofDays(8);
+        world.hostClockOffset = isHostClockAhead ? world.logClockOffset : Duration.ZERO;
+        updateSeries();
+
+        assertThatThrownBy(() -> series.findPoint(world.getTime(40))).hasMessageContaining("ends before");
+    }
+
+    @Test
+    void refusesTimeThatTwoTimelinesHave() throws Exception {
+        // The clocks return to the snapshot's time, as this world's do.
+        world.rollBackLog(20);
+        world.appendBatches(1);
+        writeFullBackup();
+        world.appendBatches(5);
+        updateSeries();
+
+        assertThatThrownBy(() -> new BackupTimelines(series.directory()).findPoint(world.getTime(23)))
+                .hasMessageContainingAll("--timeline", "timelines=[1, 2]");
+    }
+
+    @Test
+    void listsEndPointsAfterAllListedFullBackupsWerePruned() throws Exception {
+        // Reading this pipe suspends the reader after it has listed the full backups.
+        Path pipe =
+                Files.createDirectory(series.directory().resolve("full-000000")).resolve(ChecksumList.FILE_NAME);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        var reading = new FutureTask<>(series::listEndPoints);
+        Thread.ofPlatform().daemon().start(reading);
+
+        try (var _ = Files.newOutputStream(pipe)) {
+            Files.delete(pipe);
+            world.appendBatches(5);
+            writeFullBackup();
+            pruneSeries(Duration.ZERO);
+        }
+
+        assertThat(reading.get()).extracting(RestorePoint::getPosition).containsExactly(30L);
+    }
+
+    @Test
+    void requiresVersionWhereRollbackHasLostStartOfDeployment() throws Exception {
+        world.deployPlugins("first");
+        world.appendBatches(5);
+        world.deployPlugins("second");
+        world.appendBatches(2);
+        world.loseLastRolloutStart(28);
+        world.appendBatches(1);
+        updateSeries();
+
+        assertThat(readPlugins(series.findPoint(28))).containsExactly("first");
+        assertThat(readPlugins(series.findPoint(33))).containsExactly("second");
+        assertThatThrownBy(() -> readPlugins(series.findPoint(30))).hasMessageContaining("--plugin-version");
+        assertThatThrownBy(() -> readPlugins(series.findPoint(world.getTime(30))))
+                .hasMessageContaining("--plugin-version");
+        assertThatThrownBy(() -> series.findPoint(30).withPluginVersion("0")).hasMessageContaining("versions=[");
+        assertThat(readPlugins(series.findPoint(30)
+                        .withPluginVersion(series.findPoint(28).findPluginVersion())))
+                .containsExactly("first");
+    }
+
+    /** Release 0.3.0 wrote the resource's files: those of {@link #writeSeries}, and two that end at 35 and 40. */
+    @Test
+    void continuesSeriesOfFormatVersion2() throws Exception {
+        DurableFiles.deleteRecursively(series.directory());
+        DurableFiles.linkDirectory(Path.of("src/test/resources/series-v2"), series.directory());
+        world.appendBatches(3);
+        world.deployPlugins("first");
+        world.appendBatches(12);
+        world.loseLastRolloutStart(0);
+        Instant fullBackupTime = series.findBase(5).getManifest().getCreationTime();
+        for (int position = 6; position < 40; position++) {
+            assertRestores(series.findPoint(fullBackupTime.plus(Duration.ofHours(position - 5))), position);
+        }
+        assertThat(readPlugins(series.findLatestPoint())).containsExactly("first");
+        world.appendBatches(5);
+
+        updateSeries();
+
+        assertRestores(series.findLatestPoint(), 45);
+        assertThat(series.findLatestPoint().verifyContents((_, _, _) -> {}).position())
+                .isEqualTo(45);
+        assertThat(readPlugins(series.findPoint(25))).isEmpty();
+        assertThatThrownBy(() -> readPlugins(series.findPoint(30))).hasMessageContaining("--plugin-version");
+        assertThat(readPlugins(series.findPoint(36))).containsExactly("first");
+        assertThat(readPlugins(series.findPoint(41))).containsExactly("first");
+    }
+
+    @Test
     void restoresReportedTimeOfIdleWorld() throws Exception {
         for (int minutes = 1; minutes <= 3; minutes++) {
-            world.logClockOffset = Duration.ofMinutes(minutes);
+            world.advanceTime(Duration.ofMinutes(1));
             updateSeries();
 
             assertRestores(series.findPoint(world.fetchHead().getTime()), 25);
@@ -385,7 +532,7 @@ class ContinuousBackupTest {
         world.appendBatches(5);
         Files.createDirectory(series.getChangeDirectory().resolve(".partial"));
 
-        assertThatThrownBy(() -> pruneSeries(Duration.ZERO, world.getTime(30))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> pruneSeries(Duration.ZERO)).isInstanceOf(IOException.class);
         assertThat(series.listFullBackups()).hasSize(1);
     }
 
@@ -448,7 +595,7 @@ class ContinuousBackupTest {
     void skipsPointThatIsPrunedDuringVerification() throws Exception {
         writeFullBackup();
         List<RestorePoint> points = series.listEndPoints();
-        pruneSeries(Duration.ZERO, world.getTime(25));
+        pruneSeries(Duration.ZERO);
 
         assertThat(points.getFirst().verifyUnlessPruned((_, _, _) -> {})).isEmpty();
         assertThat(points.getLast().verifyUnlessPruned((_, _, _) -> {})).isPresent();
@@ -460,7 +607,7 @@ class ContinuousBackupTest {
             world.appendBatches(3);
             world.deployPlugins(contents);
         }
-        world.logClockOffset = Duration.ofMinutes(1);
+        world.advanceTime(Duration.ofMinutes(1));
         updateSeries();
 
         assertThat(readPlugins(series.findPoint(28))).isEmpty();
@@ -480,7 +627,7 @@ class ContinuousBackupTest {
     void savesEditsOnlyWithTheirPlugins() throws Exception {
         world.deployPlugins("first");
         world.appendBatches(5);
-        world.isLockServiceDown = true;
+        world.areJarsUnavailable = true;
 
         assertThatThrownBy(this::updateSeries).isInstanceOf(ClusterException.class);
 
@@ -488,7 +635,7 @@ class ContinuousBackupTest {
         assertThatThrownBy(() -> series.findPoint(28)).hasMessageContaining("ends before");
         assertThatThrownBy(() -> series.findPoint(world.getTime(30))).hasMessageContaining("ends before");
 
-        world.isLockServiceDown = false;
+        world.areJarsUnavailable = false;
         updateSeries();
 
         assertRestores(series.findLatestPoint(), 30);
@@ -569,12 +716,15 @@ class ContinuousBackupTest {
     }
 
     private ContinuousBackup openBackup(Duration fullInterval, Duration retention) throws IOException {
-        return new ContinuousBackup(world, series.directory(), new ContinuousBackup.Schedule(fullInterval, retention));
+        return new ContinuousBackup(
+                world,
+                series.directory(),
+                new ContinuousBackup.Schedule(Duration.ofSeconds(10), fullInterval, retention));
     }
 
     private void updateSeries() throws IOException, InterruptedException {
         try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
-            backup.updateSeries(world.getTime(world.fetchPosition()));
+            backup.updateSeries();
         }
     }
 
@@ -585,7 +735,7 @@ class ContinuousBackupTest {
         while (!condition.call()) {
             assertThat(Instant.now()).as("last_failure=%s", lastFailure).isBefore(deadline);
             try {
-                backup.updateSeries(Instant.now());
+                backup.updateSeries();
             } catch (ClusterException e) {
                 lastFailure = e.toString();
             }
@@ -598,9 +748,9 @@ class ContinuousBackupTest {
         }
     }
 
-    private void pruneSeries(Duration retention, Instant hostTime) throws IOException, InterruptedException {
+    private void pruneSeries(Duration retention) throws IOException, InterruptedException {
         try (ContinuousBackup backup = openBackup(FOREVER, retention)) {
-            backup.updateSeries(hostTime);
+            backup.updateSeries();
         }
     }
 

@@ -22,7 +22,12 @@ record InMemorySnapshot(WorldSettings world, long position, int exportedPlayerCo
         implements WorldSnapshot {
     @Override
     public LogHead head() {
-        return new LogHead(position, 1, List.of());
+        return new LogHead(position, 1, List.of(), List.of());
+    }
+
+    @Override
+    public HostTime hostTime() {
+        return HostTime.readClocks();
     }
 
     @Override

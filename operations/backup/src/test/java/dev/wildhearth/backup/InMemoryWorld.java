@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ItemCounter;
@@ -27,29 +28,40 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A world whose batch at each position gives two players that many items, and is stamped that many intervals after the start. */
+/** A world whose batch at each position gives two players that many items, and takes one interval of true time. */
 final class InMemoryWorld implements ChangeSource {
     static final WorldSettings WORLD = new WorldSettings(7, 1, 64, 4, 0, 99);
     private static final long FIRST_INCARNATION = LogWitness.LOST_INCARNATION + 1;
 
-    private final Instant startTime = Instant.now();
+    private final Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     private final List<List<ResourceDelta>> batches = new CopyOnWriteArrayList<>();
     private final ClusterDirectory directory;
     private final Duration batchInterval;
     private final List<LogWitness> incarnationStarts =
             new CopyOnWriteArrayList<>(List.of(new LogWitness(1, FIRST_INCARNATION)));
-    private final List<PluginActivation> activations = new CopyOnWriteArrayList<>();
+    private final List<RolloutStart> rolloutStarts = new CopyOnWriteArrayList<>();
+
+    /** Each map has the value from a position on. */
+    private final NavigableMap<Long, Duration> idleTimesByPosition =
+            new ConcurrentSkipListMap<>(Map.of(0L, Duration.ZERO));
+
+    private final NavigableMap<Long, Duration> workerOffsetsByPosition =
+            new ConcurrentSkipListMap<>(Map.of(0L, Duration.ZERO));
     volatile long trimmedPosition;
 
     /** Reads of changes up to this position fail as they do while a store is down. */
@@ -58,8 +70,10 @@ final class InMemoryWorld implements ChangeSource {
     /** Reads of changes up to this position fail as they do while only a store that is down can confirm them. */
     volatile long unconfirmedPosition;
 
-    volatile boolean isLockServiceDown;
+    volatile boolean areJarsUnavailable;
     volatile Duration logClockOffset = Duration.ZERO;
+    volatile Duration hostClockOffset = Duration.ZERO;
+    volatile int hostBootCount;
     volatile Runnable onRead = () -> {};
     volatile Runnable onFullBackup = () -> {};
 
@@ -92,6 +106,18 @@ final class InMemoryWorld implements ChangeSource {
         }
     }
 
+    /** Lets true time pass without a batch. */
+    void advanceTime(Duration duration) {
+        idleTimesByPosition.put(
+                fetchPosition() + 1,
+                getValue(idleTimesByPosition, fetchPosition() + 1).plus(duration));
+    }
+
+    /** Applies to the following batches. */
+    void setWorkerClockOffset(Duration offset) {
+        workerOffsetsByPosition.put(fetchPosition() + 1, offset);
+    }
+
     /** Later batches give another type of item. */
     void rollBackLog(int position) {
         batches.subList(position, batches.size()).clear();
@@ -112,12 +138,29 @@ final class InMemoryWorld implements ChangeSource {
         String version = PluginProtocol.computeVersion(
                 List.of(new PluginProtocol.Jar("rules.jar", contents.length(), FileDigests.computeSha256(jar))));
         DurableFiles.copyFile(jar, directory.root().resolve(version));
-        activations.add(new PluginActivation(
-                activations.size() + 1L, version, getTime(fetchPosition()).toEpochMilli() + 10));
+        advanceTime(Duration.ofMillis(10));
+        long position = fetchPosition();
+        rolloutStarts.add(new RolloutStart(
+                rolloutStarts.size() + 1L,
+                version,
+                position,
+                position,
+                fetchHead().wallClockMillis()));
     }
 
+    /** Acts like a rollback that has lost the log's record of the last deployment, and the positions above {@code keptPosition}. */
+    void loseLastRolloutStart(long keptPosition) {
+        RolloutStart lost = rolloutStarts.removeLast();
+        rolloutStarts.add(new RolloutStart(lost.number(), lost.version(), keptPosition, fetchPosition(), 0));
+    }
+
+    /** Returns the true time of the batch at {@code position}. */
     Instant getTime(long position) {
-        return startTime.plus(batchInterval.multipliedBy(position));
+        return startTime.plus(batchInterval.multipliedBy(position)).plus(getValue(idleTimesByPosition, position));
+    }
+
+    Instant getCurrentTime() {
+        return getTime(fetchPosition() + 1).minus(batchInterval);
     }
 
     SortedMap<Long, Resource> replayBatches(long position) {
@@ -136,7 +179,12 @@ final class InMemoryWorld implements ChangeSource {
         batches.get(position - 1).stream()
                 .filter(delta -> isPartitionIncluded.test(WORLD.getPartition(delta.resourceId())))
                 .forEach(delta -> ResourceDelta.CODEC.write(deltas, delta));
-        return new AuditRecord(position, getTime(position).toEpochMilli(), deltas.toByteArray());
+        return new AuditRecord(
+                position,
+                getTime(position)
+                        .plus(getValue(workerOffsetsByPosition, position))
+                        .toEpochMilli(),
+                deltas.toByteArray());
     }
 
     @Override
@@ -150,21 +198,32 @@ final class InMemoryWorld implements ChangeSource {
 
     @Override
     public LogHead fetchHead() {
-        long position = fetchPosition();
         return new LogHead(
-                position, getTime(position).plus(logClockOffset).toEpochMilli(), List.copyOf(incarnationStarts));
+                fetchPosition(),
+                getCurrentTime().plus(logClockOffset).toEpochMilli(),
+                List.copyOf(incarnationStarts),
+                List.copyOf(rolloutStarts));
     }
 
     @Override
-    public List<PluginActivation> fetchActivations(PluginActivation known) {
-        if (isLockServiceDown) {
-            throw new ClusterException("the lock service has no leader");
-        }
-        return activations.stream().skip(known.rolloutNumber()).toList();
+    public HostTime readHostTime() {
+        Instant now = getCurrentTime();
+        return new HostTime(
+                now.plus(hostClockOffset).toEpochMilli(),
+                "boot-" + hostBootCount,
+                Duration.between(startTime, now).toMillis());
+    }
+
+    @Override
+    public Optional<PluginActivation> findUnrecordedPlugins(LogHead head, PluginActivation known) {
+        return Optional.empty();
     }
 
     @Override
     public void copyPlugins(String version, Path outputDirectory) {
+        if (areJarsUnavailable) {
+            throw new ClusterException("no node has the plug-ins");
+        }
         DurableFiles.copyFile(directory.root().resolve(version), outputDirectory.resolve("rules.jar"));
     }
 
@@ -201,7 +260,7 @@ final class InMemoryWorld implements ChangeSource {
                 WORLD,
                 position,
                 head,
-                List.copyOf(activations),
+                readHostTime(),
                 replayBatches(position).values());
         return new BackupWriter(snapshot, directory, 1 << 20, 2, (_, _, _) -> {}).writeBackup(outputDirectory);
     }
@@ -211,12 +270,16 @@ final class InMemoryWorld implements ChangeSource {
         return 3;
     }
 
+    private static Duration getValue(NavigableMap<Long, Duration> valuesByPosition, long position) {
+        return valuesByPosition.headMap(position, true).sequencedValues().getLast();
+    }
+
     private record Snapshot(
             ChangeSource source,
             WorldSettings world,
             long position,
             LogHead head,
-            List<PluginActivation> activations,
+            HostTime hostTime,
             Collection<Resource> resources)
             implements WorldSnapshot {
         @Override
@@ -234,14 +297,14 @@ final class InMemoryWorld implements ChangeSource {
 
         @Override
         public void copyPlugins(Path outputDirectory) {
-            if (!activations.isEmpty()) {
-                source.copyPlugins(activations.getLast().version(), outputDirectory);
+            if (!head.rolloutStarts().isEmpty()) {
+                source.copyPlugins(head.rolloutStarts().getLast().version(), outputDirectory);
             }
         }
 
         @Override
         public long getRolloutNumber() {
-            return activations.size();
+            return head.rolloutStarts().size();
         }
 
         private Stream<Resource> streamResources(int partition) {

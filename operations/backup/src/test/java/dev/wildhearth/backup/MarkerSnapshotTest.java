@@ -4,22 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.launcher.plugin.PluginActivation;
-import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class MarkerSnapshotTest {
     @Test
     void selectsLatestActivationWithoutLockLeader() {
-        var activations = List.of(new PluginActivation(1, "first", 10), new PluginActivation(2, "second", 20));
+        var activation = new PluginActivation(2, "second");
 
-        assertThat(MarkerSnapshot.selectPlugins(Optional.empty(), () -> Optional.of(activations)))
-                .isEqualTo(activations.getLast());
+        assertThat(MarkerSnapshot.selectPlugins(Optional.empty(), () -> Optional.of(activation)))
+                .isEqualTo(activation);
     }
 
     @Test
     void selectsInstalledPluginsWithoutLockLeaderOrActivation() {
-        PluginActivation plugins = MarkerSnapshot.selectPlugins(Optional.empty(), () -> Optional.of(List.of()));
+        PluginActivation plugins =
+                MarkerSnapshot.selectPlugins(Optional.empty(), () -> Optional.of(MarkerSnapshot.INSTALLED_PLUGINS));
 
         assertThat(plugins.rolloutNumber()).isZero();
     }

@@ -74,7 +74,8 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                         new LogHead(
                                 state.getPartitions().getPosition(),
                                 wallClockMillis,
-                                state.getIncarnations().listStarts()))));
+                                state.getIncarnations().listStarts(),
+                                state.getRollouts().listStarts()))));
             }
         }
     }

@@ -71,7 +71,7 @@ public final class CommitLogServer implements Server {
         var positionGuard = new StorePositionGuard(context, leadership, state, acceptance);
         feedService = new FeedService(context, replica, state, positionGuard);
         permits = new BatchPermits(context.loop(), replica, leadership, state.getPartitions());
-        commitService = new CommitService(leadership, state, positionGuard, permits);
+        commitService = new CommitService(leadership, state, positionGuard, permits, context.loop());
         historyCheck = new HistoryCheck(
                 context, leadership, state.getPartitions(), positionGuard, acceptance, commitService::broadcastEpoch);
         progressService = new ProgressService(leadership, state, liveness, historyCheck);

@@ -12,6 +12,7 @@ import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,10 +36,16 @@ final class CommitService extends LeaderService<CommitRequest> {
     private final Set<Connection<LeaderMessage>> usableConnections = new HashSet<>();
     private final StorePositionGuard positionGuard;
     private final BatchPermits permits;
+    private final EventLoop loop;
 
     CommitService(
-            Leadership leadership, LogStateMachine state, StorePositionGuard positionGuard, BatchPermits permits) {
+            Leadership leadership,
+            LogStateMachine state,
+            StorePositionGuard positionGuard,
+            BatchPermits permits,
+            EventLoop loop) {
         super(leadership, state);
+        this.loop = loop;
         this.permits = permits;
         this.positionGuard = positionGuard;
     }
@@ -70,6 +77,7 @@ final class CommitService extends LeaderService<CommitRequest> {
                 positionGuard.checkClient(connection.getPeer(), witness);
             case CommitRequest.RecordLockWitness(LockWitness witness) -> handleLockWitness(connection, witness);
             case CommitRequest.EndOtherSessions(OpenSessions sessions) -> endOtherSessions(sessions);
+            case CommitRequest.ReportRollout report -> recordRollout(report);
             case CommitRequest.ClaimSession claim -> {
                 bindSession(connection, claim.sessionId());
                 leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.ClaimSession(claim)));
@@ -128,6 +136,13 @@ final class CommitService extends LeaderService<CommitRequest> {
                 .toList();
         if (!endedIds.isEmpty()) {
             leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.EndSessions(endedIds)));
+        }
+    }
+
+    private void recordRollout(CommitRequest.ReportRollout report) {
+        if (state.getRollouts().isLatestReport(report)) {
+            leadership.proposeRequest(
+                    LogCommand.CODEC.encode(new LogCommand.RecordRollout(report, loop.getWallClockMillis())));
         }
     }
 

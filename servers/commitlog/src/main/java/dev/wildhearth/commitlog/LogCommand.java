@@ -100,6 +100,10 @@ sealed interface LogCommand {
     @Tag(70)
     record RestoreBranch(int partition, NodeId store, long branchPosition) implements LogCommand {}
 
+    /** Records the log's position as the start of the reported rollout. {@code wallClockMillis} is the proposer's time. */
+    @Tag(80)
+    record RecordRollout(CommitRequest.ReportRollout report, long wallClockMillis) implements LogCommand {}
+
     /** All that a store confirms; empty for a silent store. */
     record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}
 }

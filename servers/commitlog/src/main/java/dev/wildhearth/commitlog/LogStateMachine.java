@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  * flushed them, so a snapshot preserves the verdicts and the Raft log can be truncated at any time.
  */
 final class LogStateMachine implements DecidingStateMachine {
-    private static final int SNAPSHOT_FORMAT_VERSION = 4;
+    private static final int SNAPSHOT_FORMAT_VERSION = 5;
+
+    /** The first version in which the rollouts follow the rollbacks. */
+    private static final int ROLLOUT_FORMAT_VERSION = 5;
 
     /** The first version in which the rollbacks follow the {@link LockSnapshot}. */
     private static final int ROLLBACK_FORMAT_VERSION = 4;
@@ -85,6 +88,7 @@ final class LogStateMachine implements DecidingStateMachine {
     private final HistoryTable histories = new HistoryTable();
     private final IncarnationTable incarnations = new IncarnationTable();
     private final RollbackTable rollbacks = new RollbackTable();
+    private final RolloutTable rollouts = new RolloutTable();
     private final FenceTable fences;
     private final PartitionTable partitions;
     private LockWitness lockWitness = LockWitness.NONE;
@@ -127,6 +131,10 @@ final class LogStateMachine implements DecidingStateMachine {
 
     RollbackTable getRollbacks() {
         return rollbacks;
+    }
+
+    RolloutTable getRollouts() {
+        return rollouts;
     }
 
     PartitionTable getPartitions() {
@@ -174,9 +182,13 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
             case LogCommand.ClaimSession(var request) -> applyClaim(request);
             case LogCommand.RecordLockWitness(var witness) -> recordLockWitness(witness);
+            case LogCommand.RecordRollout(var report, long wallClockMillis) ->
+                rollouts.recordReport(report, partitions.getPosition(), wallClockMillis);
             case LogCommand.AcceptRollback acceptance -> acceptRollback(acceptance);
             case LogCommand.RecoverFromStores(var acceptance, var starts, var witness) -> {
+                long keptPosition = partitions.getPosition();
                 acceptRollback(acceptance);
+                rollouts.recordRollback(witness, keptPosition, partitions.getPosition());
                 starts.forEach(start -> incarnations.startIncarnation(start.position(), start.incarnation()));
                 lockWitness = witness;
             }
@@ -222,6 +234,7 @@ final class LogStateMachine implements DecidingStateMachine {
         byte[] encodedIncarnations = incarnations.takeSnapshot();
         var lockSnapshot = new LockSnapshot(lockWitness, sessions.listClaims());
         byte[] encodedRollbacks = rollbacks.takeSnapshot();
+        byte[] encodedRollouts = rollouts.takeSnapshot();
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> {
             var writer = new ByteWriter();
@@ -231,6 +244,7 @@ final class LogStateMachine implements DecidingStateMachine {
             writer.writeBytes(encodedIncarnations);
             LOCK_SNAPSHOT_CODEC.write(writer, lockSnapshot);
             writer.writeBytes(encodedRollbacks);
+            writer.writeBytes(encodedRollouts);
             return writer.toByteArray();
         });
         parts.addAll(entryParts);
@@ -250,6 +264,7 @@ final class LogStateMachine implements DecidingStateMachine {
                 ? new LockSnapshot(LockWitness.NONE, List.of())
                 : LOCK_SNAPSHOT_CODEC.read(reader);
         rollbacks.restoreSnapshot(formatVersion < ROLLBACK_FORMAT_VERSION ? new byte[0] : reader.readBytes());
+        rollouts.restoreSnapshot(formatVersion < ROLLOUT_FORMAT_VERSION ? new byte[0] : reader.readBytes());
         lockWitness = lockSnapshot.witness();
         sessions.replaceClaims(lockSnapshot.claims());
         int floorStartIndex = 1 + header.entryPartCount();

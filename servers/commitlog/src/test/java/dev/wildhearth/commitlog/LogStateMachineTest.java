@@ -2,12 +2,14 @@ package dev.wildhearth.commitlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.ProgressReport;
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codecs;
@@ -16,6 +18,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -121,6 +124,60 @@ class LogStateMachineTest {
                         .toList());
     }
 
+    @Test
+    void recordsOnlyFirstReportOfEachRolloutAndNoStaleOne() {
+        reportRollout(0, "", 1);
+        state.apply(encodeBatch(1, Long.BYTES));
+        reportRollout(1, "first", 1);
+        state.apply(encodeBatch(2, Long.BYTES));
+        reportRollout(1, "first", 2);
+        reportRollout(0, "", 1);
+        // The lock service has lost the first rollout, and issued new sessions.
+        reportRollout(1, "second", 3);
+        state.restoreSnapshot(encodeParts(state.takeSnapshot()));
+        reportRollout(1, "first", 2);
+
+        assertThat(state.getRollouts().listStarts())
+                .containsExactly(
+                        new RolloutStart(0, "", 0, INITIAL_COUNTER, 0),
+                        new RolloutStart(1, "first", INITIAL_COUNTER + 1, INITIAL_COUNTER + 1, 1000),
+                        new RolloutStart(1, "second", INITIAL_COUNTER + 2, INITIAL_COUNTER + 2, 1000));
+    }
+
+    @Test
+    void recordsRolloutOfRecoveredRangeWithoutExactPosition() {
+        reportRollout(1, "first", 1);
+        state.apply(encodeBatch(1, Long.BYTES));
+        long[] copyPositions = new long[LogCluster.WORLD.partitionCount()];
+        Arrays.fill(copyPositions, INITIAL_COUNTER + 10);
+        var witness = new LockWitness(List.of(), 5, 0, 0, new LockWitness.Rollout(2, "second", "first"));
+
+        applyCommand(
+                state,
+                new LogCommand.RecoverFromStores(
+                        new LogCommand.AcceptRollback(1, 7, INITIAL_COUNTER + 1000, copyPositions),
+                        List.of(),
+                        witness));
+        reportRollout(1, "first", 4);
+        reportRollout(2, "second", 6);
+
+        assertThat(state.getRollouts().listStarts())
+                .endsWith(new RolloutStart(2, "second", INITIAL_COUNTER + 1, INITIAL_COUNTER + 1001, 0))
+                .hasSize(2);
+    }
+
+    @Test
+    void marksOldestRemainingRolloutAsInexact() {
+        state.apply(encodeBatch(1, Long.BYTES));
+        for (int number = 0; number <= RolloutTable.MAX_START_COUNT; number++) {
+            reportRollout(number, "version", 1);
+        }
+
+        assertThat(state.getRollouts().listStarts())
+                .hasSize(RolloutTable.MAX_START_COUNT)
+                .startsWith(new RolloutStart(1, "version", 0, INITIAL_COUNTER + 1, 0));
+    }
+
     @Property(seed = "1", tries = 300)
     void malformedBatchBodyGetsVerdict(@ForAll byte[] body) {
         var writer = new ByteWriter();
@@ -150,6 +207,12 @@ class LogStateMachineTest {
         applyCommand(newState, new LogCommand.StartEpoch(64 << 10));
         applyFence(newState);
         return newState;
+    }
+
+    private void reportRollout(long number, String version, long lastSessionId) {
+        applyCommand(
+                state,
+                new LogCommand.RecordRollout(new CommitRequest.ReportRollout(number, version, lastSessionId), 1000));
     }
 
     private void endSessions(List<SessionId> sessionIds) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.engine.RuleRegistry;
@@ -83,6 +84,7 @@ final class RolloutFollower {
                 session == null || worker.placement().isOlderThan(session.sessionId) || rollout.number() > activeNumber;
         if (session != null && wasPaused && !isPaused) {
             if (rollout.number() == 0) {
+                reportRollout();
                 source.onNoRollout();
             }
             session.scheduler.resumeExecution();
@@ -98,10 +100,19 @@ final class RolloutFollower {
         }
     }
 
+    private void reportRollout() {
+        worker.commitStream()
+                .reportRollout(new CommitRequest.ReportRollout(
+                        rollout.number(),
+                        rollout.version(),
+                        worker.placement().getOpenSessions().lastSessionId()));
+    }
+
     private void activateRules(RuleRegistry rules) {
         LOGGER.info("activating plug-ins: version={} number={}", rollout.version(), rollout.number());
         // A session that ended without acknowledging may have a batch of the earlier rules in flight.
         worker.commitStream().endOtherSessions(worker.placement().getOpenSessions());
+        reportRollout();
         worker.engine().replaceRules(rules);
         activeNumber = rollout.number();
         source.onActivated(rollout.number(), rollout.version());

@@ -8,8 +8,14 @@ import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.PartitionViewClient;
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -19,6 +25,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.worker.context.WorkerSettings;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
 import java.nio.charset.StandardCharsets;
@@ -27,11 +34,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each version's rule stores its number in one record, and rejects the edit if a later version has run before it. */
 class PluginRolloutTest {
@@ -140,6 +153,67 @@ class PluginRolloutTest {
 
         var record = (PlayerRecord) new UndoOperator(cluster.servers).readResource(ResourceId.ofPlayer(10));
         assertThat(record.getLastSequenceNumber()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void logRecordsRolloutOfEveryEditDespiteClockStepsAndLeaderChanges(long seed) {
+        var random = new Random(seed);
+        List<ClusterNode> nodes = cluster.servers.getNodes();
+        for (int number = 1; number <= 4; number++) {
+            nodes.forEach(node ->
+                    node.getMachine().getClock().stepWallClock(Duration.ofSeconds(random.nextInt(-3600, 3600))));
+            ClusterNode leader = cluster.findLeader(Role.COMMITLOG);
+            placement.sendRequest(new PlacementProtocol.ActivatePlugins(number, Integer.toString(number), ""));
+            cluster.runMillis(random.nextInt(30));
+            leader.losePower();
+            activateVersion(number);
+            leader.ensureRunning();
+            cluster.runMillis(1000);
+        }
+        cluster.restartAfterPowerLoss();
+        waitForEdits();
+
+        var log = new LogAdminClient(cluster.servers.getAdminContext());
+        var head = new CompletableFuture<LogHead>();
+        log.fetchHead(head::complete);
+        cluster.waitUntil(head::isDone);
+        log.close();
+        List<RolloutStart> starts = head.join().rolloutStarts();
+        assertThat(starts).map(RolloutStart::number).containsExactly(0L, 1L, 2L, 3L, 4L);
+        NavigableMap<Long, Long> numbersByPosition =
+                readVersionsByPosition(head.join().position());
+        assertThat(numbersByPosition.values()).contains(0L, 1L, 2L, 3L, 4L);
+        numbersByPosition.forEach((position, number) -> assertThat(starts.get(number.intValue()))
+                .isEqualTo(starts.stream()
+                        .filter(start -> start.position() < position)
+                        .toList()
+                        .getLast()));
+    }
+
+    /** Returns the version that each batch up to {@code endPosition} has stored in the rule's record. */
+    private NavigableMap<Long, Long> readVersionsByPosition(long endPosition) {
+        var admin = cluster.servers.getAdminContext();
+        var world = cluster.servers.getSettings().world();
+        var versionsByPosition = new TreeMap<Long, Long>();
+        CompletableFuture<Long> reading = new StoreAdminClient(admin, world, new PartitionViewClient(admin))
+                .readAuditTrail(
+                        cluster.listInitialStores(ResourceId.ofRecord("versions"))
+                                .getFirst(),
+                        world.getPartition(ResourceId.ofRecord("versions")),
+                        AuditQuery.ofPositions(0, endPosition),
+                        record -> record.decodeDeltas().stream()
+                                .flatMap(delta -> delta.mutations().stream())
+                                .forEach(mutation -> {
+                                    if (mutation instanceof Mutation.SetCustomData(String key, byte[] value)
+                                            && key.equals("last")) {
+                                        versionsByPosition.put(
+                                                record.position(),
+                                                Long.valueOf(new String(value, StandardCharsets.UTF_8)));
+                                    }
+                                }));
+        cluster.waitUntil(reading::isDone);
+        return versionsByPosition;
     }
 
     private void waitForEdits() {

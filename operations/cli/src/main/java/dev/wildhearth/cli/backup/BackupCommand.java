@@ -78,7 +78,15 @@ public final class BackupCommand {
             if (allSeries.size() > 1) {
                 getOutput().printf("Timeline %d:%n", BackupTimelines.parseNumber(series));
             }
-            verifySeries(series);
+            try {
+                verifySeries(series);
+            } catch (IOException e) {
+                // A running continuous backup deletes a whole timeline once a later one has an expired full backup.
+                if (series.equals(allSeries.getLast()) || !series.wasPruned()) {
+                    throw e;
+                }
+                getOutput().println("Pruned");
+            }
         }
     }
 
@@ -111,10 +119,19 @@ public final class BackupCommand {
             @Mixin DirectoryOption directoryOption,
             @Mixin LayoutOptions layout,
             @Option(names = "--load-on-hosts", description = "Leaves the stores' data to `backup load`.")
-                    boolean loadsOnHosts)
+                    boolean loadsOnHosts,
+            @Option(
+                            names = "--plugin-version",
+                            paramLabel = "VERSION",
+                            description = "Selects the plug-ins where the backup does not record which version ran.")
+                    @Nullable
+                    String pluginVersion)
             throws IOException {
         ClusterDirectory target = directoryOption.getDirectory();
         RestorePoint point = moment.findPoint();
+        if (pluginVersion != null) {
+            point = point.withPluginVersion(pluginVersion);
+        }
         WorldSettings world = new Restorer(point, !loadsOnHosts, new ProgressPrinter(getOutput()))
                 .restoreCluster(target, layout.createConfig(target));
         if (!loadsOnHosts) {

@@ -76,14 +76,26 @@ final class FollowCommand implements Callable<Void> {
                 var backup = new ContinuousBackup(
                         new ClusterSource(cluster, bytesPerSecond, new ProgressPrinter(commandLine.getOut())),
                         requireNonNull(outputDirectory).toAbsolutePath(),
-                        new ContinuousBackup.Schedule(fullInterval, retention))) {
+                        new ContinuousBackup.Schedule(interval, fullInterval, retention))) {
             if (startsWithFull) {
                 backup.writeFullBackup();
             }
+            boolean didClocksDiffer = false;
             while (true) {
                 long startNanos = System.nanoTime();
                 try {
-                    LogHead head = backup.updateSeries(Instant.now());
+                    ContinuousBackup.Update update = backup.updateSeries();
+                    LogHead head = update.head();
+                    boolean doClocksDiffer = !update.hostTime().agreesWith(head.wallClockMillis());
+                    if (doClocksDiffer && !didClocksDiffer) {
+                        commandLine
+                                .getErr()
+                                .printf(
+                                        "warning: the clocks of the commit log and this host differ, so a restore may refuse --time: log_time=%s host_time=%s%n",
+                                        head.getTime(),
+                                        Instant.ofEpochMilli(update.hostTime().wallClockMillis()));
+                    }
+                    didClocksDiffer = doClocksDiffer;
                     commandLine.getOut().printf("Backed up: time=%s position=%d%n", head.getTime(), head.position());
                 } catch (ClusterException e) {
                     commandLine.getErr().println("warning: will try again: " + e.getMessage());

@@ -64,6 +64,6 @@ final class MomentOptions {
         if (moment.time == null) {
             return series.findPoint(requireNonNull(moment.position));
         }
-        return (timeline == null ? timelines.findSeries(moment.time) : series).findPoint(moment.time);
+        return timeline == null ? timelines.findPoint(moment.time) : series.findPoint(moment.time);
     }
 }

@@ -104,13 +104,13 @@ final class ExportCommand implements Runnable {
      * decide only without a leader of the lock service or the commit log, whose election may need the exported host.
      */
     private static Optional<String> findDeployedVersion(PluginFetcher fetcher) {
-        List<PluginActivation> activations = fetcher.fetchActivations(WORKER_TIMEOUT, _ -> true);
-        if (activations.isEmpty()) {
+        Optional<PluginActivation> activation = fetcher.findLatestActivation(WORKER_TIMEOUT);
+        if (activation.isEmpty()) {
             return Optional.empty();
         }
         Optional<PluginRollout> rollout = fetcher.findReplicatedRollout(ROLLOUT_TIMEOUT);
         if (rollout.isEmpty()) {
-            return Optional.of(activations.getLast().version());
+            return activation.map(PluginActivation::version);
         }
         return rollout.filter(current -> current.number() > 0).map(PluginRollout::version);
     }

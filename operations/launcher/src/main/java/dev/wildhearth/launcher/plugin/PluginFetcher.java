@@ -6,15 +6,13 @@ import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the plug-ins that were deployed, which a stopped or starting worker does not report as running. Blocking. */
@@ -52,7 +50,7 @@ public record PluginFetcher(Cluster cluster) {
     private static PluginRollout selectLaterRollout(
             Optional<PluginRollout> witnessedRollout, PluginRollout lockRollout) {
         return witnessedRollout
-                .filter(witnessed -> new PluginActivation(witnessed.number(), witnessed.version(), 0)
+                .filter(witnessed -> new PluginActivation(witnessed.number(), witnessed.version())
                         .conflictsWithRollout(lockRollout.number(), lockRollout.version()))
                 .orElse(lockRollout);
     }
@@ -69,31 +67,18 @@ public record PluginFetcher(Cluster cluster) {
                         new PluginRollout(rollout.number(), rollout.version(), rollout.previousVersion(), List.of()));
     }
 
-    /**
-     * Returns the activation of each rollout that a node reports within {@code timeout} and that
-     * {@code filter} accepts, oldest first.
-     */
-    public List<PluginActivation> fetchActivations(Duration timeout, Predicate<PluginActivation> filter) {
-        List<NodeId> nodeIds = listStoringNodes();
-        var responses = nodeIds.stream()
+    /** Returns the activation with the highest rollout number that any node reports within {@code timeout}. */
+    public Optional<PluginActivation> findLatestActivation(Duration timeout) {
+        var responses = listStoringNodes().stream()
                 .map(nodeId -> RunningPlugins.sendRequest(
                         cluster.getAdminContext(), nodeId, new PluginProtocol.ListActivations(), timeout))
                 .toList();
-        var reportsByNumber = new TreeMap<Long, ActivationReports>();
-        for (int index = 0; index < nodeIds.size(); index++) {
-            Role role = nodeIds.get(index).role();
-            if (responses.get(index).join().orElse(null) instanceof PluginProtocol.ActivationList(var activations)) {
-                activations.stream()
-                        .filter(filter)
-                        .forEach(activation -> reportsByNumber
-                                .computeIfAbsent(activation.rolloutNumber(), _ -> new ActivationReports())
-                                .addReport(role, activation));
-            }
-        }
-        int lockReplicaCount = cluster.getConfig().getNodes(Role.LOCK).size();
-        return reportsByNumber.values().stream()
-                .map(reports -> reports.selectActivation(lockReplicaCount))
-                .toList();
+        return responses.stream()
+                .flatMap(response ->
+                        response.join().orElse(null) instanceof PluginProtocol.ActivationList(var activations)
+                                ? activations.stream()
+                                : Stream.empty())
+                .max(Comparator.comparingLong(PluginActivation::rolloutNumber));
     }
 
     /** Writes the jars of {@code version} into the empty {@code outputDirectory}, from a node or the cluster directory. */

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the current and the previous plug-ins, and the times of rollouts, on a lock replica's disk. */
+/** Keeps the current and the previous plug-ins, and the list of completed rollouts, on a lock replica's disk. */
 public final class PluginReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(PluginReplica.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -75,8 +75,7 @@ public final class PluginReplica {
         PluginRollout rollout = rolloutSource.get();
         if (rollout.isComplete() && rollout.number() > recordedRolloutNumber) {
             recordedRolloutNumber = rollout.number();
-            writeActivation(new PluginActivation(
-                    rollout.number(), rollout.version(), context.loop().getWallClockMillis()));
+            writeActivation(new PluginActivation(rollout.number(), rollout.version()));
         }
     }
 

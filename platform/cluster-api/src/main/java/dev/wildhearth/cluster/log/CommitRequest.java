@@ -78,6 +78,14 @@ public sealed interface CommitRequest extends Idempotent {
     @Tag(20)
     record EndOtherSessions(OpenSessions sessions) implements CommitRequest {}
 
+    /**
+     * Precedes a worker's first batch with the rules of rollout {@code number}, so that the log records a {@link RolloutStart}.
+     *
+     * @param lastSessionId the last id that the lock service had issued in the state that has this rollout
+     */
+    @Tag(21)
+    record ReportRollout(long number, String version, long lastSessionId) implements CommitRequest {}
+
     /** Asks the leader for memory for one batch of {@code byteCount} bytes. It replaces the connection's earlier request. */
     @Tag(30)
     record RequestPermit(int byteCount) implements CommitRequest {}

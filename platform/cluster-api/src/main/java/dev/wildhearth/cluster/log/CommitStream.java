@@ -44,6 +44,9 @@ public interface CommitStream {
     /** No batch of a session that had ended in {@code sessions} is accepted after a later batch of this stream. */
     default void endOtherSessions(OpenSessions sessions) {}
 
+    /** The log records {@code report} before it accepts a later batch of this stream. */
+    default void reportRollout(CommitRequest.ReportRollout report) {}
+
     /** Tells every replica whether this worker could save edits through it, so that the log elects a leader with such a worker. */
     default void reportUsability(boolean isUsable) {}
 

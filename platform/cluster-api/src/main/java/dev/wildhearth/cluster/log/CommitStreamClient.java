@@ -62,6 +62,7 @@ public final class CommitStreamClient implements CommitStream {
     private LogWitness logWitness = LogWitness.NONE;
     private LockWitness lockWitness = LockWitness.NONE;
     private Optional<CommitRequest> sessionEndRequest = Optional.empty();
+    private Optional<CommitRequest> rolloutReport = Optional.empty();
 
     /** Present until the log has accepted the session's claim. Until then, the session sends and receives nothing else. */
     private Optional<LockWitness> claimWitness = Optional.empty();
@@ -96,6 +97,12 @@ public final class CommitStreamClient implements CommitStream {
     public void endOtherSessions(OpenSessions sessions) {
         sessionEndRequest = Optional.of(new CommitRequest.EndOtherSessions(sessions));
         sessionEndRequest.ifPresent(leader::send);
+    }
+
+    @Override
+    public void reportRollout(CommitRequest.ReportRollout report) {
+        rolloutReport = Optional.of(report);
+        leader.send(report);
     }
 
     @Override
@@ -224,6 +231,7 @@ public final class CommitStreamClient implements CommitStream {
     private void resendRequests() {
         leader.send(new CommitRequest.ExpectHistory(logWitness));
         sessionEndRequest.ifPresent(leader::send);
+        rolloutReport.ifPresent(leader::send);
         if (sessionId != null) {
             sendClaim();
         }

@@ -77,8 +77,7 @@ public final class JarRuleSource implements RuleSource {
 
     @Override
     public void onActivated(long rolloutNumber, String version) {
-        var activation =
-                new PluginActivation(rolloutNumber, version, context.loop().getWallClockMillis());
+        var activation = new PluginActivation(rolloutNumber, version);
         List<String> usedVersions = List.of(store.getRunningPlugins().getVersion(), version);
         store.setRunningPlugins(requireNonNull(staged).plugins());
         executor.submit(

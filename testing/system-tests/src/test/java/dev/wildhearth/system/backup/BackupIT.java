@@ -210,9 +210,9 @@ class BackupIT {
     }
 
     private static void updateSeries(ClusterSource source, Path series) throws Exception {
-        var schedule = new ContinuousBackup.Schedule(Duration.ofDays(1), Duration.ofDays(1));
+        var schedule = new ContinuousBackup.Schedule(Duration.ofSeconds(10), Duration.ofDays(1), Duration.ofDays(1));
         try (var backup = new ContinuousBackup(source, series, schedule)) {
-            backup.updateSeries(Instant.now());
+            backup.updateSeries();
         }
     }
 

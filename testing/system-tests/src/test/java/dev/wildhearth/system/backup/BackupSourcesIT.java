@@ -43,9 +43,10 @@ class BackupSourcesIT {
         Instant timeAfterDeployment;
         try (RunningCluster cluster = startCluster(1)) {
             var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
-            var schedule = new ContinuousBackup.Schedule(Duration.ofDays(1), Duration.ofDays(1));
+            var schedule =
+                    new ContinuousBackup.Schedule(Duration.ofSeconds(10), Duration.ofDays(1), Duration.ofDays(1));
             try (var backup = new ContinuousBackup(source, root.resolve("series"), schedule)) {
-                backup.updateSeries(Instant.now());
+                backup.updateSeries();
                 timeBeforeDeployment = Instant.now();
                 cluster.runCommand("plugins deploy", "--from", root.resolve("build"))
                         .assertSuccess();
@@ -53,7 +54,7 @@ class BackupSourcesIT {
                         "cluster status",
                         status -> !status.at("/plugins/mismatch").asBoolean());
                 timeAfterDeployment = Instant.now();
-                backup.updateSeries(Instant.now());
+                backup.updateSeries();
             }
 
             cluster.getCluster().killNodes(List.of(WORKER_ID));
@@ -181,16 +182,17 @@ class BackupSourcesIT {
         Instant timeBeforeDeployment;
         try (RunningCluster cluster = startClusterWithStaleActivation()) {
             var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
-            var schedule = new ContinuousBackup.Schedule(Duration.ofDays(1), Duration.ofDays(1));
+            var schedule =
+                    new ContinuousBackup.Schedule(Duration.ofSeconds(10), Duration.ofDays(1), Duration.ofDays(1));
             try (var backup = new ContinuousBackup(source, root.resolve("series"), schedule)) {
-                backup.updateSeries(Instant.now());
+                backup.updateSeries();
                 timeBeforeDeployment = Instant.now();
                 cluster.runCommand("plugins deploy", "--from", root.resolve("build"))
                         .assertSuccess();
                 cluster.waitForJson(
                         "cluster status",
                         status -> !status.at("/plugins/mismatch").asBoolean());
-                backup.updateSeries(Instant.now());
+                backup.updateSeries();
             }
         }
 

@@ -3,8 +3,12 @@ package dev.wildhearth.system.plugin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.backup.ClusterSource;
+import dev.wildhearth.backup.ContinuousBackup;
 import dev.wildhearth.bench.cluster.DataFiles;
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.placement.PluginRollout;
+import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.HostExporter;
 import dev.wildhearth.launcher.Polling;
@@ -26,8 +30,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -255,46 +261,41 @@ class DeploymentFaultsIT {
         cluster.runCommand("backup create", "--output", root.resolve("backup")).assertSuccess();
 
         assertThat(root.resolve("backup/plugins/second.jar")).exists();
-        var latest = new PluginActivation(
-                2, PluginSnapshot.openDirectory(root.resolve("second")).getVersion(), 1);
-        assertThat(new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
-                        .fetchActivations(latest))
-                .isEmpty();
+        assertThat(fetchRolloutStarts().getLast().version()).isEqualTo(computeVersion("second"));
     }
 
+    /** No node that saw the deployments and has a right clock answers when the backup catches up. */
     @Test
-    void reportsTimesOfDeploymentsWithoutWorkers() throws IOException {
-        long firstStartMillis = System.currentTimeMillis();
-        deployVersion("first");
-        long secondStartMillis = System.currentTimeMillis();
-        deployVersion("second");
-        cluster.getCluster().killNodes(List.of(WORKER_ID));
-
-        List<PluginActivation> activations = new ClusterSource(
-                        cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
-                .fetchActivations(new PluginActivation(0, "", 0));
-
-        assertThat(activations).map(PluginActivation::rolloutNumber).containsExactly(1L, 2L);
-        assertThat(activations.getFirst().wallClockMillis())
-                .isBetween(firstStartMillis, activations.getLast().wallClockMillis());
-        assertThat(activations.getLast().wallClockMillis()).isBetween(secondStartMillis, System.currentTimeMillis());
-    }
-
-    @Test
-    void ignoresLaggingClockOfOneLockReplicaInTimeOfDeployment() throws IOException {
-        cluster.getCluster().getFaults().stepWallClock(NodeId.parse("lock-0"), Duration.ofHours(-1));
-        long startMillis = System.currentTimeMillis();
-        deployVersion("first");
-        // Each replica records the first rollout before it stores the second.
-        deployVersion("second");
+    void restoresPluginsOfEachMomentAfterOutagesAndClockSteps() throws Exception {
+        NodeId absentReplica = NodeId.parse("lock-2");
         var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
-        var initial = new PluginActivation(0, "", 0);
+        var schedule = new ContinuousBackup.Schedule(Duration.ofSeconds(10), Duration.ofDays(1), Duration.ofDays(1));
+        var timesByJar = new TreeMap<String, Instant>();
+        var positionsByJar = new TreeMap<String, Long>();
+        try (var backup = new ContinuousBackup(source, root.resolve("series"), schedule)) {
+            backup.updateSeries();
+            cluster.getCluster().killNodes(List.of(absentReplica));
+            cluster.getCluster().getFaults().stepWallClock(NodeId.parse("lock-0"), Duration.ofHours(-1));
+            cluster.getCluster().getFaults().stepWallClock(WORKER_ID, Duration.ofHours(1));
+            for (String name : List.of("first", "second")) {
+                deployVersion(name);
+                Polling.waitUntil(
+                        () -> fetchRolloutStarts().getLast().version().equals(computeVersion(name)),
+                        RunningCluster.TIMEOUT,
+                        () -> "the commit log has not recorded the rollout");
+                positionsByJar.put(
+                        name + ".jar", AdminSession.open(cluster.getCluster()).holdMarker());
+                timesByJar.put(name + ".jar", Instant.now());
+            }
+            cluster.getCluster().startNodes(List.of(absentReplica));
+            cluster.getCluster().killNodes(List.of(WORKER_ID, NodeId.parse("lock-1")));
+            backup.updateSeries();
+        }
 
-        assertThat(source.fetchActivations(initial).getFirst().wallClockMillis())
-                .isBetween(startMillis, System.currentTimeMillis());
-        cluster.getCluster().killNodes(List.of(WORKER_ID));
-        assertThat(source.fetchActivations(initial).getFirst().wallClockMillis())
-                .isBetween(startMillis, System.currentTimeMillis());
+        for (String jarName : timesByJar.keySet()) {
+            assertRestoresJar(jarName, "--time", timesByJar.get(jarName));
+            assertRestoresJar(jarName, "--position", positionsByJar.get(jarName));
+        }
     }
 
     @Test
@@ -315,11 +316,11 @@ class DeploymentFaultsIT {
         waitForWitnessedRollout(1);
         cluster.getCluster().killNodes(cluster.getCluster().getConfig().getNodes(Role.LOCK));
 
+        assertThat(fetchRolloutStarts()).map(RolloutStart::version).endsWith(computeVersion("first"));
+        // A log of an earlier release has no such list.
         assertThat(new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
-                        .fetchActivations(new PluginActivation(0, "", 0)))
-                .map(PluginActivation::version)
-                .containsExactly(
-                        PluginSnapshot.openDirectory(root.resolve("first")).getVersion());
+                        .findUnrecordedPlugins(new LogHead(0, 0, List.of(), List.of()), new PluginActivation(0, "")))
+                .contains(new PluginActivation(1, computeVersion("first")));
     }
 
     @Test
@@ -372,6 +373,26 @@ class DeploymentFaultsIT {
                 restored.killNodes(restored.findRunningNodes());
             }
         }
+    }
+
+    private void assertRestoresJar(String jarName, Object... options) {
+        var target = new ClusterDirectory(root.resolve("target"));
+        DurableFiles.deleteRecursively(target.root());
+        CommandResult.runCommand(
+                        target.root(),
+                        "backup restore --load-on-hosts " + TestClusters.LAYOUT_OPTIONS + " " + root.resolve("series"),
+                        options)
+                .assertSuccess();
+        assertThat(target.listPluginJars())
+                .containsExactly(target.getPluginDirectory().resolve(jarName));
+    }
+
+    private List<RolloutStart> fetchRolloutStarts() {
+        return AdminSession.open(cluster.getCluster()).fetchLogHead().rolloutStarts();
+    }
+
+    private String computeVersion(String name) {
+        return PluginSnapshot.openDirectory(root.resolve(name)).getVersion();
     }
 
     private static List<String> listRunningJars(Cluster target) {
