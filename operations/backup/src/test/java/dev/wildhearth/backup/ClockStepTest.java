@@ -123,13 +123,13 @@ class ClockStepTest {
             world.hostClockOffset = selectOffset(random, 3);
         }
         if (fault != Fault.HOST && fault != Fault.NONE && random.nextInt(40) == 0) {
-            world.hostBootCount++;
+            world.rebootHost();
         }
     }
 
     /** The offsets of different {@code clockNumber}s are both zero, or at least {@link #STEP_UNIT} apart. */
     private static Duration selectOffset(Random random, int clockNumber) {
-        long unitCount = clockNumber + List.of(0, 3, 300_000).get(random.nextInt(3));
+        long unitCount = clockNumber + List.of(0L, 3L, 300_000L).get(random.nextInt(3));
         return STEP_UNIT.multipliedBy(random.nextBoolean() ? 0 : random.nextBoolean() ? unitCount : -unitCount);
     }
 

@@ -374,7 +374,7 @@ class ContinuousBackupTest {
         pruneSeries(Duration.ofDays(7));
         world.logClockOffset = Duration.ofDays(30);
         pruneSeries(Duration.ofDays(7));
-        world.hostBootCount++;
+        world.rebootHost();
         pruneSeries(Duration.ofDays(7));
         world.hostClockOffset = Duration.ZERO;
         pruneSeries(Duration.ofDays(7));
@@ -398,7 +398,7 @@ class ContinuousBackupTest {
     @Test
     void prunesByCountOfChangeFilesAfterReboot() throws Exception {
         writeFullBackup();
-        world.hostBootCount++;
+        world.rebootHost();
         for (int intervalCount = 1; intervalCount <= 7; intervalCount++) {
             assertThat(series.listFullBackups()).hasSize(2);
             world.advanceTime(Duration.ofSeconds(10));

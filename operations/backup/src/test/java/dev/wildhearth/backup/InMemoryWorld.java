@@ -39,6 +39,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ final class InMemoryWorld implements ChangeSource {
 
     private final Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     private final List<List<ResourceDelta>> batches = new CopyOnWriteArrayList<>();
+    private final AtomicInteger hostBootCount = new AtomicInteger();
     private final ClusterDirectory directory;
     private final Duration batchInterval;
     private final List<LogWitness> incarnationStarts =
@@ -73,7 +75,6 @@ final class InMemoryWorld implements ChangeSource {
     volatile boolean areJarsUnavailable;
     volatile Duration logClockOffset = Duration.ZERO;
     volatile Duration hostClockOffset = Duration.ZERO;
-    volatile int hostBootCount;
     volatile Runnable onRead = () -> {};
     volatile Runnable onFullBackup = () -> {};
 
@@ -111,6 +112,10 @@ final class InMemoryWorld implements ChangeSource {
         idleTimesByPosition.put(
                 fetchPosition() + 1,
                 getValue(idleTimesByPosition, fetchPosition() + 1).plus(duration));
+    }
+
+    void rebootHost() {
+        hostBootCount.incrementAndGet();
     }
 
     /** Applies to the following batches. */
@@ -210,7 +215,7 @@ final class InMemoryWorld implements ChangeSource {
         Instant now = getCurrentTime();
         return new HostTime(
                 now.plus(hostClockOffset).toEpochMilli(),
-                "boot-" + hostBootCount,
+                "boot-" + hostBootCount.get(),
                 Duration.between(startTime, now).toMillis());
     }
 
