@@ -1,13 +1,21 @@
 import { describeError, fetchJson, type Players, type Point, type WorldSummary } from "../api";
 import { getElement, getTypedElement, setText } from "../dom";
 import type { MapView } from "../map/map-view";
-import { describeReport, type UndoReport } from "./undo-report";
+import { describePauses, describeReport, type UndoReport } from "./undo-report";
 
 interface PlayerSummary {
   hasRecord: boolean;
   savedPosition: Point | null;
   banEnd: string | null;
   banReason: string;
+}
+
+interface UndoPreview {
+  since: number;
+  endPosition: string;
+  debitedPlayerIds: string[];
+  playersDigest: string;
+  report: UndoReport;
 }
 
 const getInput = (id: string) => getTypedElement(id, HTMLInputElement);
@@ -87,16 +95,23 @@ async function changeBan(player: string, action: string): Promise<string> {
   return `The ${action} is saved.`;
 }
 
+/** The server answers a confirmation with a new preview if the undo would take items from other players by now. */
 async function undoEdits(player: string): Promise<string> {
-  const { since, endPosition, report } = await fetchJson<{ since: number; endPosition: string; report: UndoReport }>(
-    "undo",
-    {
-      player,
-      minutes: getInput("undo-minutes").valueAsNumber,
-    },
-  );
-  const range = `from ${new Date(since).toLocaleString()} until this preview`;
-  if (!confirm(`Undo all that player ${player} did ${range}?\n\nPreview: ${describeReport(report)}`))
-    return "Cancelled.";
-  return `Reverted ${describeReport(await fetchJson<UndoReport>("undo", { player, since, endPosition }, "POST"))}`;
+  let result: UndoPreview | UndoReport = await fetchJson<UndoPreview>("undo", {
+    player,
+    minutes: getInput("undo-minutes").valueAsNumber,
+  });
+  let notice = "";
+  while ("report" in result) {
+    const { since, endPosition, debitedPlayerIds, playersDigest, report }: UndoPreview = result;
+    const range = `from ${new Date(since).toLocaleString()} until ${notice ? "the first" : "this"} preview`;
+    const debits = debitedPlayerIds.length > 0 ? `\nIt takes items from players ${debitedPlayerIds.join(", ")}.` : "";
+    if (
+      !confirm(`${notice}Undo all that player ${player} did ${range}?${debits}\n\nPreview: ${describeReport(report)}`)
+    )
+      return ["Cancelled.", ...describePauses(report)].join("\n");
+    result = await fetchJson<UndoPreview | UndoReport>("undo", { player, since, endPosition, playersDigest }, "POST");
+    notice = "Items have moved to other players since the preview. ";
+  }
+  return `Reverted ${describeReport(result)}`;
 }

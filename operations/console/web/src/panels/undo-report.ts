@@ -24,6 +24,7 @@ export interface UndoReport {
   recoveries: LocatedItems[];
   conflicts: (LocatedItems & { kind: string })[];
   stoppedMachines: string[];
+  pausedResourceCount: number;
   trimmedUntil: string | null;
 }
 
@@ -38,7 +39,14 @@ export function describeReport(report: UndoReport): string {
     ...report.recoveries.map((items) => `Taken from a later holder: ${describeItems(items)}`),
     ...report.conflicts.map((conflict) => `Not reverted (${conflict.kind}): ${describeItems(conflict)}`),
     ...report.stoppedMachines.map((location) => `Stopped machine: ${location}`),
+    ...describePauses(report),
   ].join("\n");
+}
+
+export function describePauses({ pausedResourceCount }: UndoReport): string[] {
+  return pausedResourceCount > 0
+    ? ["An unfinished undo pauses machines. Run it again, or run `wildhearth undo --abort`."]
+    : [];
 }
 
 function describeItems({ location, itemType, itemCount }: LocatedItems): string {

@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.edit.BanClient;
 import dev.wildhearth.console.http.HttpException;
 import dev.wildhearth.console.http.QueryParameters;
 import dev.wildhearth.console.map.PlayerLayer;
+import dev.wildhearth.undo.UnconfirmedPlayersException;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoClients;
 import dev.wildhearth.undo.UndoReport;
@@ -15,11 +16,13 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +36,14 @@ final class Moderation {
             @Nullable String banEnd,
             String banReason) {}
 
-    /** The range starts at {@code since}, in Unix milliseconds. Its end is a log position, which no clock affects. */
-    record UndoPreview(long since, String endPosition, UndoReport report) {}
+    /**
+     * The range starts at {@code since}, in Unix milliseconds. Its end is a log position, which no clock affects.
+     *
+     * @param debitedPlayerIds those of {@code report} as text, because a JavaScript number cannot hold every player id
+     * @param playersDigest stands for those ids in the confirmation; empty if there are none
+     */
+    record UndoPreview(
+            long since, String endPosition, List<String> debitedPlayerIds, String playersDigest, UndoReport report) {}
 
     private static final int MAX_MINUTES = 50_000_000;
 
@@ -97,18 +106,40 @@ final class Moderation {
                 System.currentTimeMillis()
                         - Duration.ofMinutes(query.getInt("minutes", 1, MAX_MINUTES))
                                 .toMillis());
-        long endPosition = getClients().fetchLogPosition();
-        return new UndoPreview(
-                sinceMillis,
-                Long.toString(endPosition),
-                new Undo(getClients()).previewEdits(selectEdits(query, sinceMillis, endPosition), _ -> {}));
+        return createPreview(query, sinceMillis, getClients().fetchLogPosition());
     }
 
-    /** {@code since} and {@code endPosition} are those of the confirmed {@link UndoPreview}. */
-    UndoReport undoEdits(QueryParameters query) {
-        UndoSelection selection = selectEdits(
-                query, query.getLong("since", 0, Long.MAX_VALUE), query.getLong("endPosition", 0, Long.MAX_VALUE));
-        return new Undo(getClients()).revertEdits(selection, _ -> {});
+    /**
+     * {@code since}, {@code endPosition} and {@code playersDigest} are those of the confirmed {@link UndoPreview}. Returns the
+     * {@link UndoReport}, or a new preview if the undo would take items from other players by now.
+     */
+    Record undoEdits(QueryParameters query) {
+        long sinceMillis = query.getLong("since", 0, Long.MAX_VALUE);
+        long endPosition = query.getLong("endPosition", 0, Long.MAX_VALUE);
+        UndoPreview preview = createPreview(query, sinceMillis, endPosition);
+        if (!preview.playersDigest().isEmpty() && !preview.playersDigest().equals(query.getText("playersDigest"))) {
+            return preview;
+        }
+        try {
+            return new Undo(getClients())
+                    .revertConfirmedEdits(
+                            selectEdits(query, sinceMillis, endPosition),
+                            preview.report().debitedPlayerIds(),
+                            _ -> {});
+        } catch (UnconfirmedPlayersException _) {
+            return createPreview(query, sinceMillis, endPosition);
+        }
+    }
+
+    private UndoPreview createPreview(QueryParameters query, long sinceMillis, long endPosition) {
+        UndoReport report = new Undo(getClients()).previewEdits(selectEdits(query, sinceMillis, endPosition), _ -> {});
+        List<String> playerIds =
+                report.debitedPlayerIds().stream().map(String::valueOf).toList();
+        String digest = playerIds.isEmpty()
+                ? ""
+                : UUID.nameUUIDFromBytes(playerIds.toString().getBytes(StandardCharsets.UTF_8))
+                        .toString();
+        return new UndoPreview(sinceMillis, Long.toString(endPosition), playerIds, digest, report);
     }
 
     private static UndoSelection selectEdits(QueryParameters query, long sinceMillis, long endPosition) {

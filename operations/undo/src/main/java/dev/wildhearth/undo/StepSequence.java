@@ -34,6 +34,7 @@ final class StepSequence {
     private final long runId;
     private final Consumer<UndoProgress> onProgress;
     private final Set<ResourceId> pausedIds = new TreeSet<>();
+    private final Set<Long> debitedPlayerIds = new TreeSet<>();
     private long lastStepNumber;
     private UndoOperation operation;
 
@@ -61,9 +62,9 @@ final class StepSequence {
 
     /** Ends all pauses. */
     void abortOperation() {
-        var _ = acceptEntry(
-                target.runStep(new UndoStep(runId, lastStepNumber + 1, List.of(), List.of(), List.of(), true))
-                        .orElseThrow(() -> new UndoException("a worker rejected the abort")));
+        var _ = acceptEntry(target.runStep(new UndoStep(
+                        runId, lastStepNumber + 1, List.of(), List.of(), List.of(), true, Optional.empty()))
+                .orElseThrow(() -> new UndoException("a worker rejected the abort")));
     }
 
     /** Returns the resources that any command has paused, as of the last step. */
@@ -71,8 +72,17 @@ final class StepSequence {
         return operation.pausedResourceCount();
     }
 
-    /** Returns the result for each of {@code effects}, which are in the order of their reversal. */
-    List<Reversal> revertEffects(List<EditEffect> effects) {
+    /** Returns the players from whom the steps so far have taken items, in ascending order. */
+    Set<Long> getDebitedPlayerIds() {
+        return debitedPlayerIds;
+    }
+
+    /**
+     * Returns the result for each of {@code effects}, which are in the order of their reversal.
+     *
+     * @param confirmedPlayerIds see {@link UndoStep}
+     */
+    List<Reversal> revertEffects(List<EditEffect> effects, Optional<List<Long>> confirmedPlayerIds) {
         var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
         int maxEditCount = MAX_EDIT_COUNT;
@@ -82,7 +92,8 @@ final class StepSequence {
                     .stream()
                     .map(results::updateEffect)
                     .toList();
-            var step = new UndoStep(runId, lastStepNumber + 1, stepEffects, List.of(), List.of());
+            var step = new UndoStep(
+                    runId, lastStepNumber + 1, stepEffects, List.of(), List.of(), false, confirmedPlayerIds);
             JournalEntry entry = target.runStep(step).orElse(null);
             if (entry == null && stepEffects.size() > 1) {
                 maxEditCount = stepEffects.size() / 2;
@@ -90,6 +101,7 @@ final class StepSequence {
             }
             // The entry may be that of a larger attempt with this number, which then began with the same edits.
             List<Reversal> stepReversals = entry == null ? skipEdit(stepEffects.getFirst()) : acceptEntry(entry);
+            confirmedPlayerIds.ifPresent(this::requireConfirmedPlayers);
             for (Reversal reversal : stepReversals) {
                 results.addResult(effects.get(reversals.size()), reversal);
                 reversals.add(reversal);
@@ -98,6 +110,14 @@ final class StepSequence {
             onProgress.accept(new UndoProgress(UndoProgress.Phase.REVERTING, reversals.size(), effects.size()));
         }
         return reversals;
+    }
+
+    private void requireConfirmedPlayers(List<Long> confirmedPlayerIds) {
+        var unconfirmedIds = new TreeSet<>(debitedPlayerIds);
+        confirmedPlayerIds.forEach(unconfirmedIds::remove);
+        if (!unconfirmedIds.isEmpty()) {
+            throw new UnconfirmedPlayersException(List.copyOf(unconfirmedIds));
+        }
     }
 
     private void setPauses(List<ResourceId> resourceIds, boolean isPaused) {
@@ -137,6 +157,7 @@ final class StepSequence {
         }
         lastStepNumber++;
         operation = entry.operation();
+        debitedPlayerIds.addAll(entry.debitedPlayerIds());
         return entry.reversals();
     }
 

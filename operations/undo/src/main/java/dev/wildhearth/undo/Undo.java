@@ -1,5 +1,7 @@
 package dev.wildhearth.undo;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -15,12 +17,21 @@ public final class Undo {
 
     /** Returns what {@link #revertEdits} would report if the world stayed as it is, and changes nothing. */
     public UndoReport previewEdits(UndoSelection selection, Consumer<UndoProgress> onProgress) {
-        return new UndoRun(clients, selection, true, onProgress).runPasses();
+        return new UndoRun(clients, selection, true, Optional.empty(), onProgress).runPasses();
     }
 
     /** Reverts the selected edits that no undo has reverted yet, newest first. A repeated call therefore resumes. */
     public UndoReport revertEdits(UndoSelection selection, Consumer<UndoProgress> onProgress) {
-        return new UndoRun(clients, selection, false, onProgress).runPasses();
+        return new UndoRun(clients, selection, false, Optional.empty(), onProgress).runPasses();
+    }
+
+    /**
+     * Like {@link #revertEdits}, but throws {@link UnconfirmedPlayersException} instead of taking items from a player who
+     * would be missing from {@code confirmedPlayerIds} as a report's {@link UndoReport#debitedPlayerIds}. The undo is then unfinished.
+     */
+    public UndoReport revertConfirmedEdits(
+            UndoSelection selection, List<Long> confirmedPlayerIds, Consumer<UndoProgress> onProgress) {
+        return new UndoRun(clients, selection, false, Optional.of(confirmedPlayerIds), onProgress).runPasses();
     }
 
     /** Ends the pauses of all unfinished commands, whose saved steps stay. Returns how many resources were paused. */

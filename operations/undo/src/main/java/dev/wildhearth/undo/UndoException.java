@@ -1,7 +1,7 @@
 package dev.wildhearth.undo;
 
 /** An undo has stopped. The steps that it has saved stay, and the same command continues after them. */
-public final class UndoException extends RuntimeException {
+public sealed class UndoException extends RuntimeException permits UnconfirmedPlayersException {
     private static final long serialVersionUID = 1;
 
     UndoException(String message) {

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revertedEditCount the edits that are reverted, in whole or in part
  * @param previouslyRevertedEditCount those of them that an earlier command reverted
+ * @param cancelledEditCount those of them that needed no reversal: they changed nothing, or their items were taken back
+ *     for an older edit
  * @param skippedEditCount the edits of which nothing is reverted; a later command attempts them again
+ * @param debitedPlayerIds the players from whose inventories or containers this command takes items, except the selected
+ *     players and each edit's own author
  * @param recoveries the items that were taken from holders to which others had moved them
  * @param conflicts what was not reverted, by kind and location
  * @param stoppedMachines the locations of the machines that stay stopped until a rule sets them again
@@ -30,8 +34,10 @@ public record UndoReport(
         boolean isPreview,
         long revertedEditCount,
         long previouslyRevertedEditCount,
+        long cancelledEditCount,
         long skippedEditCount,
         ChangeCounts changes,
+        List<Long> debitedPlayerIds,
         List<Recovery> recoveries,
         List<ConflictTotal> conflicts,
         List<String> stoppedMachines,
@@ -47,6 +53,8 @@ public record UndoReport(
             boolean isPreview,
             Collection<Reversal> reversals,
             long previouslyRevertedEditCount,
+            long cancelledEditCount,
+            List<Long> debitedPlayerIds,
             List<Location> stoppedMachines,
             long pausedResourceCount,
             Optional<Long> trimmedUntilMillis) {
@@ -80,10 +88,12 @@ public record UndoReport(
         long revertedEditCount = reversals.stream().filter(Reversal::isApplied).count();
         return new UndoReport(
                 isPreview,
-                revertedEditCount,
+                revertedEditCount + cancelledEditCount,
                 previouslyRevertedEditCount,
+                cancelledEditCount,
                 reversals.size() - revertedEditCount,
                 reversals.stream().map(Reversal::changes).reduce(ChangeCounts.ZERO, ChangeCounts::add),
+                debitedPlayerIds,
                 recoveries,
                 conflicts,
                 stoppedMachines.stream().map(Location::toString).toList(),

@@ -14,6 +14,7 @@ import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoKeys;
+import dev.wildhearth.world.undo.UndoStep;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One undo or preview. It pauses the machines and block rules of the affected resources, and repeats passes over the
@@ -45,6 +47,10 @@ final class UndoRun {
     private final UndoClients clients;
     private final UndoSelection selection;
     private final boolean isPreview;
+
+    /** See {@link UndoStep}. They include the selected players. */
+    private final Optional<List<Long>> confirmedPlayerIds;
+
     private final Consumer<UndoProgress> onProgress;
 
     private final UndoTarget target;
@@ -68,10 +74,17 @@ final class UndoRun {
     /** See {@link UndoClients#listDisputedPositions}. */
     private long[] disputedPositions = {};
 
-    UndoRun(UndoClients clients, UndoSelection selection, boolean isPreview, Consumer<UndoProgress> onProgress) {
+    UndoRun(
+            UndoClients clients,
+            UndoSelection selection,
+            boolean isPreview,
+            Optional<List<Long>> confirmedPlayerIds,
+            Consumer<UndoProgress> onProgress) {
         this.clients = clients;
         this.selection = selection;
         this.isPreview = isPreview;
+        this.confirmedPlayerIds = confirmedPlayerIds.map(ids ->
+                Stream.concat(ids.stream(), selection.getPlayerIds().stream()).toList());
         this.onProgress = onProgress;
         laterChanges = new LaterChanges(selection, journal);
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
@@ -107,6 +120,9 @@ final class UndoRun {
             // These include the resources that an interrupted command has paused.
             steps.resumeResources(listResourceIds(edits));
         }
+        // These have no result, because nothing of them remains to be reverted.
+        long cancelledEditCount =
+                edits.stream().filter(edit -> !reversals.containsKey(edit.id())).count();
         return UndoReport.summarizeReversals(
                 isPreview,
                 edits.stream()
@@ -115,6 +131,10 @@ final class UndoRun {
                         .filter(Objects::nonNull)
                         .toList(),
                 previouslyRevertedEditCount,
+                cancelledEditCount,
+                steps.getDebitedPlayerIds().stream()
+                        .filter(id -> !selection.getPlayerIds().contains(id))
+                        .toList(),
                 listStoppedMachines(edits),
                 steps.getPausedResourceCount(),
                 trimmedUntilMillis);
@@ -129,6 +149,11 @@ final class UndoRun {
         for (RecordedEdit edit : List.copyOf(pendingEdits.values())) {
             laterChanges.findUnrecordedLocation(edit).ifPresent(location -> skipUnrecordedEdit(edit, location));
         }
+        previouslyRevertedEditCount += pendingEdits.values().stream()
+                .map(laterChanges::computeEffect)
+                .filter(effect ->
+                        effect.hasChanges() && !journal.reduceEffect(effect).hasChanges())
+                .count();
         boolean hasProgressed = true;
         while (hasProgressed) {
             hasProgressed = runPass(Pass.WHOLE) || runPass(Pass.THROUGH_SKIPPED_EDITS) || runPass(Pass.PARTIAL);
@@ -215,7 +240,7 @@ final class UndoRun {
     /** Returns whether the pass reverted anything. */
     private boolean runPass(Pass pass) {
         boolean hasProgressed = false;
-        for (Reversal reversal : steps.revertEffects(planPass(pass).reversed())) {
+        for (Reversal reversal : steps.revertEffects(planPass(pass).reversed(), confirmedPlayerIds)) {
             reversals.put(reversal.editId(), reversal);
             if (reversal.isApplied()) {
                 hasProgressed = true;

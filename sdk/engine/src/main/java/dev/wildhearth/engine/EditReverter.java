@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Reverts one edit, and decides which parts of it may be reverted without the others. */
@@ -26,6 +29,7 @@ final class EditReverter {
     private final List<LocationChange> locationChanges;
     private final Map<ItemStack, Long> createdItems;
     private final Map<Holding, Long> ownerIds = new HashMap<>();
+    private final Set<Long> debitedPlayerIds = new HashSet<>();
 
     // What stays as it is, because items that were given for it cannot return.
     private final Set<Holding> withheldHoldings = new HashSet<>();
@@ -47,11 +51,12 @@ final class EditReverter {
         }
     }
 
-    /** Changes nothing unless the result is applied. */
-    Reversal revertEdit() {
+    /** Changes nothing unless the result is applied. Returns nothing if that would debit a player who fails {@code isConfirmed}. */
+    Optional<Reversal> revertEdit(Predicate<Long> isConfirmed) {
         WorkingSet.Savepoint savepoint = workingSet.createSavepoint();
         Reversal reversal = attemptReversal(savepoint);
-        if (reversal.isApplied()) {
+        boolean isAllowed = debitedPlayerIds.stream().allMatch(isConfirmed);
+        if (reversal.isApplied() && isAllowed) {
             // The commit fails unless the step has changed each item's total by exactly the opposite of its edits.
             createdItems.forEach(workingSet.ledger::adjustBalance);
             effect.stoppedMachine()
@@ -59,7 +64,12 @@ final class EditReverter {
         } else {
             workingSet.rollBackTo(savepoint);
         }
-        return reversal;
+        return isAllowed ? Optional.of(reversal) : Optional.empty();
+    }
+
+    /** Returns the players, other than the author, whose inventories or containers lose items by the reversal. */
+    Set<Long> getDebitedPlayerIds() {
+        return debitedPlayerIds;
     }
 
     private Reversal attemptReversal(WorkingSet.Savepoint savepoint) {
@@ -89,8 +99,18 @@ final class EditReverter {
             workingSet.rollBackTo(savepoint);
             return attemptReversal(savepoint);
         }
+        items.streamDebitedHoldings()
+                .map(holding -> ownerIds.computeIfAbsent(holding, this::readOwnerId))
+                .filter(ownerId -> ownerId != ContainerSpec.NO_OWNER && ownerId != effect.authorId())
+                .forEach(debitedPlayerIds::add);
         return new Reversal(
                 effect.id(), locations.getChanges().add(items.getChanges()), items.listUsedClaims(), conflicts);
+    }
+
+    private long readOwnerId(Holding holding) {
+        Container container =
+                workingSet.getResource(holding.resourceId(), false).getContainer(holding.containerKey());
+        return container == null ? ContainerSpec.NO_OWNER : container.getSpec().ownerId();
     }
 
     /**

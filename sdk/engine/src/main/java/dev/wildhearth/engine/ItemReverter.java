@@ -77,6 +77,11 @@ final class ItemReverter {
         return unpaidHoldings;
     }
 
+    /** Returns the holdings that have lost items. */
+    Stream<Holding> streamDebitedHoldings() {
+        return withdrawals.stream().filter(claim -> claim.count() > 0).map(Claim::source);
+    }
+
     List<Claim> listUsedClaims() {
         return Stream.concat(withdrawals.stream(), offsets.stream())
                 .filter(claim -> claim.count() > 0 && usesClaim(claim))

@@ -10,6 +10,8 @@ import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoOperation;
 import dev.wildhearth.world.undo.UndoStep;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
 
 /** Runs an {@link UndoStep} at most once, and records its result in the journal. */
 record UndoRule(UndoStep step) {
@@ -33,16 +35,28 @@ record UndoRule(UndoStep step) {
         }
         var pauses = new UndoPauses(workingSet);
         UndoOperation operation = updatePauses(workingSet, previousEntry.operation());
+        var debitedPlayerIds = new TreeSet<Long>();
         var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
         for (EditEffect plannedEffect : step.effects()) {
             EditEffect effect = pauses.addRecordedWrites(results.updateEffect(plannedEffect), step.runId());
-            Reversal reversal = new EditReverter(workingSet, effect).revertEdit();
+            var reverter = new EditReverter(workingSet, effect);
+            Reversal reversal = reverter.revertEdit(this::isConfirmed).orElse(null);
+            debitedPlayerIds.addAll(reverter.getDebitedPlayerIds());
+            if (reversal == null) {
+                break;
+            }
             results.addResult(effect, reversal);
             reversals.add(reversal);
         }
         workingSet.applyMutation(
-                journal, new JournalEntry(step.runId(), step.stepNumber(), reversals, operation).toMutation());
+                journal,
+                new JournalEntry(step.runId(), step.stepNumber(), reversals, operation, List.copyOf(debitedPlayerIds))
+                        .toMutation());
+    }
+
+    private boolean isConfirmed(long playerId) {
+        return step.confirmedPlayerIds().map(ids -> ids.contains(playerId)).orElse(true);
     }
 
     private UndoOperation updatePauses(WorkingSet workingSet, UndoOperation operation) {

@@ -106,7 +106,8 @@ class UndoFaultTest {
             Verdict verdict = evidence.verifyRun();
             assertThat(verdict.violations())
                     .allMatch(violation -> faults.getUndecidableInvariants().contains(violation.invariant()));
-            assertThat(verdict.statistics()).containsEntry("reverted_edit_count", report.revertedEditCount());
+            assertThat(verdict.statistics())
+                    .containsEntry("reverted_edit_count", report.revertedEditCount() - report.cancelledEditCount());
         }
     }
 

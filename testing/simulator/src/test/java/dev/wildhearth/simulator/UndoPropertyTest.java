@@ -86,7 +86,7 @@ class UndoPropertyTest {
         long totalValue = economy.readState().getTotalValue();
         UndoReport preview = world.operator.undo.previewEdits(selection, _ -> {});
 
-        UndoReport report = world.operator.revertEdits(selection);
+        UndoReport report = world.operator.undo.revertConfirmedEdits(selection, preview.debitedPlayerIds(), _ -> {});
 
         State state = economy.readState();
         assertThat(state.getTotalValue()).as("total value").isEqualTo(totalValue);

@@ -6,6 +6,7 @@ import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.ThrottledPrinter;
 import dev.wildhearth.cli.inspect.FormatOption;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.undo.UnconfirmedPlayersException;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoClients;
 import dev.wildhearth.undo.UndoProgress;
@@ -17,6 +18,7 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -67,15 +69,41 @@ final class UndoOptions {
         Consumer<UndoProgress> onProgress = progress -> printer.printIfDue(describeProgress(progress));
         try (Cluster cluster = directoryOption.openCluster()) {
             Undo undo = createUndo(cluster);
-            UndoReport report =
-                    appliesChanges ? undo.revertEdits(selection, onProgress) : undo.previewEdits(selection, onProgress);
-            if (format.printsJson) {
-                directoryOption.getOutput().println(format.formatReport(report));
-            } else {
-                printReport(report, directoryOption.getOutput());
+            var previewFile = PreviewFile.ofSelection(cluster.getDirectory().root(), selection);
+            Optional<List<Long>> confirmedIds = appliesChanges ? previewFile.readPlayerIds() : Optional.empty();
+            if (appliesChanges && confirmedIds.isEmpty()) {
+                printResult(undo.revertEdits(selection, onProgress));
+                return CommandLine.ExitCode.OK;
             }
+            UndoReport preview = undo.previewEdits(selection, onProgress);
+            if (confirmedIds.isPresent() && confirmedIds.get().containsAll(preview.debitedPlayerIds())) {
+                try {
+                    printResult(undo.revertConfirmedEdits(selection, confirmedIds.get(), onProgress));
+                    previewFile.deleteFile();
+                    return CommandLine.ExitCode.OK;
+                } catch (UnconfirmedPlayersException e) {
+                    printer.printNow(String.valueOf(e.getMessage()));
+                    preview = undo.previewEdits(selection, onProgress);
+                }
+            }
+            previewFile.writePlayerIds(preview.debitedPlayerIds());
+            printResult(preview);
+            if (appliesChanges) {
+                printer.printNow(
+                        "Not applied: the undo would take items from players whom its last preview did not name."
+                                + " Check the new preview, and repeat the command to confirm it: player_ids="
+                                + preview.debitedPlayerIds());
+            }
+            return appliesChanges ? CommandLine.ExitCode.SOFTWARE : CommandLine.ExitCode.OK;
         }
-        return CommandLine.ExitCode.OK;
+    }
+
+    private void printResult(UndoReport report) throws IOException {
+        if (format.printsJson) {
+            directoryOption.getOutput().println(format.formatReport(report));
+        } else {
+            printReport(report, directoryOption.getOutput());
+        }
     }
 
     int abortOperation() throws IOException {
@@ -123,6 +151,9 @@ final class UndoOptions {
         output.printf(
                 "Items: moved_back=%d recreated=%d removed=%d%n",
                 changes.movedItemCount(), changes.recreatedItemCount(), changes.removedItemCount());
+        if (!report.debitedPlayerIds().isEmpty()) {
+            output.println("Other players who lose items: " + report.debitedPlayerIds());
+        }
         printSection(
                 "Taken from later holders",
                 report.recoveries(),

@@ -15,8 +15,11 @@ import java.util.List;
  * entry, and its audit trail holds the earlier ones for as long as it holds the edits that they reverted.
  *
  * @param operation the state after the step
+ * @param debitedPlayerIds the players from whom the step took items, other than each edit's author. If the step stopped before an
+ *     edit for lack of a confirmation, they include those of that edit.
  */
-public record JournalEntry(long runId, long stepNumber, List<Reversal> reversals, UndoOperation operation) {
+public record JournalEntry(
+        long runId, long stepNumber, List<Reversal> reversals, UndoOperation operation, List<Long> debitedPlayerIds) {
     /** The journal is the record of player 0, which no token or rule can name. */
     public static final ResourceId RESOURCE_ID = new ResourceId(1);
 
@@ -30,7 +33,7 @@ public record JournalEntry(long runId, long stepNumber, List<Reversal> reversals
 
     /** Creates an entry that precedes the first operation. */
     public JournalEntry(long runId, long stepNumber, List<Reversal> reversals) {
-        this(runId, stepNumber, reversals, UndoOperation.INITIAL);
+        this(runId, stepNumber, reversals, UndoOperation.INITIAL, List.of());
     }
 
     public static JournalEntry readFrom(Resource journal) {

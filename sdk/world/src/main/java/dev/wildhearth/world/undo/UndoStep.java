@@ -2,6 +2,7 @@ package dev.wildhearth.world.undo;
 
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
  * @param pausedIds the resources that no machine or block rule may change until their pause or its {@link UndoOperation} ends
  * @param resumedIds the resources whose pause ends
  * @param abortsOperation whether all pauses end
+ * @param confirmedPlayerIds if present, the step stops before an edit whose reversal would take items from a player who is
+ *     neither among these nor its author
  */
 public record UndoStep(
         long runId,
@@ -19,14 +22,15 @@ public record UndoStep(
         List<EditEffect> effects,
         List<ResourceId> pausedIds,
         List<ResourceId> resumedIds,
-        boolean abortsOperation) {
+        boolean abortsOperation,
+        Optional<List<Long>> confirmedPlayerIds) {
     public UndoStep(
             long runId,
             long stepNumber,
             List<EditEffect> effects,
             List<ResourceId> pausedIds,
             List<ResourceId> resumedIds) {
-        this(runId, stepNumber, effects, pausedIds, resumedIds, false);
+        this(runId, stepNumber, effects, pausedIds, resumedIds, false, Optional.empty());
     }
 
     /** Returns the chunk whose worker should run the step. */

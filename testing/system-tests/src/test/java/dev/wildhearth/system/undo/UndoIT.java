@@ -12,6 +12,7 @@ import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.system.CommandResult;
@@ -95,10 +96,39 @@ class UndoIT {
             cluster.runCommand("world restore --area 7,7,2,1 --apply --to-position " + position)
                     .assertSuccess();
             assertThat(readWall(cluster)).containsExactly(PLANKS, BRICKS, 0, 0);
+            assertSecondConfirmation(cluster, builder);
+            assertThat(cluster.runCommand("undo --abort").assertSuccess()).contains("resumed_resource_count=0");
+            cluster.runCommand("undo --abort --player 2").assertFailure("takes no selection");
+            cluster.runCommand("undo --player 2").assertFailure("needs --since");
             cluster.runCommand("undo --since 1h").assertFailure("needs a player or a rule");
             cluster.runCommand("undo --player 0 --since 1h").assertFailure("playerId must be from 1");
             cluster.runCommand("undo --player 2 --since 1h --until 2h").assertFailure("time range is empty");
         }
+    }
+
+    /** Player 3 moves stone between two shared chests, and {@code builder} takes it after the preview. */
+    private static void assertSecondConfirmation(RunningCluster cluster, WildhearthClient builder) {
+        String command = "undo --player 3 --since-position 0";
+        Items stone = Actions.createItems(STONE, 16);
+        saveEdits(
+                builder,
+                List.of(Actions.installContainer(InstallContainer.newBuilder()
+                        .setPosition(GRIEFER_CHEST)
+                        .setSlotCount(27)
+                        .setStackLimit(64)
+                        .build())));
+        saveEdits(
+                cluster.connectPlayer(cluster.issueToken(3)),
+                List.of(
+                        Actions.exchangeItems(TOWN_CHEST, null, stone),
+                        Actions.exchangeItems(GRIEFER_CHEST, stone, null)));
+        assertThat(cluster.queryJson(command).required("debited_player_ids")).isEmpty();
+        saveEdits(builder, List.of(Actions.exchangeItems(GRIEFER_CHEST, null, stone)));
+
+        cluster.runCommand(command + " --apply").assertFailure("player_ids=[1]");
+
+        assertThat(cluster.runCommand(command + " --apply").assertSuccess())
+                .contains("reverted=2 (by earlier commands: 0) skipped=0", "Other players who lose items: [1]");
     }
 
     private static void buildTown(WildhearthClient builder) {
