@@ -22,6 +22,7 @@ export interface UndoReport {
   skippedEditCount: number;
   changes: Record<string, number>;
   recoveries: LocatedItems[];
+  purchases: LocatedItems[];
   conflicts: (LocatedItems & { kind: string })[];
   stoppedMachines: string[];
   pausedResourceCount: number;
@@ -37,6 +38,7 @@ export function describeReport(report: UndoReport): string {
     `${earlierCount > 0 ? `Together with ${earlierCount} edits that earlier undos reverted` : "Changes"}: ${changes.join(", ")}.`,
     ...(report.trimmedUntil ? [`The audit trail is incomplete until ${report.trimmedUntil}.`] : []),
     ...report.recoveries.map((items) => `Taken from a later holder: ${describeItems(items)}`),
+    ...report.purchases.map((items) => `Not taken from a buyer: ${describeItems(items)}`),
     ...report.conflicts.map((conflict) => `Not reverted (${conflict.kind}): ${describeItems(conflict)}`),
     ...report.stoppedMachines.map((location) => `Stopped machine: ${location}`),
     ...describePauses(report),

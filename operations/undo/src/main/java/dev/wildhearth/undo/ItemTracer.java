@@ -25,7 +25,7 @@ import java.util.Set;
 
 /**
  * Finds the claims of one pass: where the items are that the selected edits put into a container which now lacks them.
- * Nobody loses items only to repay a selected player.
+ * Nobody loses items only to repay a selected player, nor by default items that they have paid for.
  */
 final class ItemTracer {
     /** What an older selected edit put into a container. A newer one that takes it out again owes nobody for it. */
@@ -35,6 +35,9 @@ final class ItemTracer {
     private record CreditKey(Holding holding, Object party) {}
 
     private record ReturnableCredit(Credit credit, ItemChange source) {}
+
+    /** {@code purchases} has, by edit, the items that are not claimed because their holders paid for them. */
+    record Plan(List<EditEffect> effects, Map<EditId, List<Claim>> purchases) {}
 
     private final TransferLog log;
     private final UndoSelection selection;
@@ -60,6 +63,8 @@ final class ItemTracer {
     /** Where a reversal may restore a container. */
     private final Set<Location> restorableLocations = new HashSet<>();
 
+    private final Map<EditId, List<Claim>> purchases = new HashMap<>();
+
     private ItemTracer(
             TransferLog log, UndoSelection selection, Map<EditId, RecordedEdit> edits, boolean expectsReversals) {
         this.log = log;
@@ -75,7 +80,7 @@ final class ItemTracer {
      * @param effects those of {@code edits}, in execution order
      * @param expectsReversals whether the edits count as about to return what they took, and not as transfers
      */
-    static List<EditEffect> addClaims(
+    static Plan addClaims(
             TransferLog log,
             UndoSelection selection,
             Map<EditId, RecordedEdit> edits,
@@ -84,7 +89,7 @@ final class ItemTracer {
         return log.computeResult(() -> new ItemTracer(log, selection, edits, expectsReversals).traceEffects(effects));
     }
 
-    private List<EditEffect> traceEffects(List<EditEffect> effects) {
+    private Plan traceEffects(List<EditEffect> effects) {
         for (EditEffect effect : effects) {
             effect.locations().stream()
                     .filter(change -> change.replacesContainer() && !change.isOverwritten())
@@ -104,7 +109,7 @@ final class ItemTracer {
         }
         var tracedEffects = new ArrayList<EditEffect>();
         effects.forEach(effect -> tracedEffects.add(traceEffect(effect)));
-        return tracedEffects;
+        return new Plan(tracedEffects, purchases);
     }
 
     private EditEffect traceEffect(EditEffect effect) {
@@ -248,6 +253,15 @@ final class ItemTracer {
         @Override
         public long visitArrival(Transfer deposit, long count, List<Hop> path) {
             Holding holder = deposit.holding();
+            if (!selection.takesFromBuyers()
+                    && log.isClaimable(deposit)
+                    && !isSelectedInventory(holder)
+                    && log.isPurchase(deposit, path.getLast().sender())) {
+                purchases
+                        .computeIfAbsent(effect.id(), _ -> new ArrayList<>())
+                        .add(new Claim(origin, holder, count, path));
+                return 0;
+            }
             // A selected edit on the path no longer needs the items of its cancelled part.
             long releasedCount = Math.min(count, getSuppliedCount(deposit.editId(), holder));
             suppliedCounts.merge(new TransferKey(deposit.editId(), holder), -releasedCount, Long::sum);
@@ -293,6 +307,11 @@ final class ItemTracer {
 
     private boolean belongsToSelectedPlayer(EditEffect effect, ItemChange change) {
         return selection.getPlayerIds().contains(effect.findOwnerId(change, log.findContainer(change.holding())));
+    }
+
+    private boolean isSelectedInventory(Holding holding) {
+        return holding.resourceId().isPlayer()
+                && selection.getPlayerIds().contains(holding.resourceId().getPlayerId());
     }
 
     private long getMissingCount(EditEffect effect, ItemChange deposit) {

@@ -33,6 +33,18 @@ final class SlotTotals {
         return removedCounts.keySet().stream().filter(addedCounts::containsKey);
     }
 
+    /** Returns the holdings, outside the container of {@code sender}, from which the edit removed another item. */
+    List<Holding> listPayers(Holding sender) {
+        return removedCounts.keySet().stream()
+                .filter(holding -> !holding.item().equals(sender.item())
+                        && !holding.getLocation().equals(sender.getLocation()))
+                .toList();
+    }
+
+    Stream<Holding> streamChangedHoldings() {
+        return Stream.concat(removedCounts.keySet().stream(), addedCounts.keySet().stream());
+    }
+
     boolean isOnlySender(Holding sender) {
         return streamHoldings(removedCounts, sender).allMatch(sender::equals);
     }

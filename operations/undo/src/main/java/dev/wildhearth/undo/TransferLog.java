@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditEffect.LocationChange;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,6 +29,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The movements of items that no undo has reverted, and the present containers. It reads them on demand, in batches. */
@@ -36,6 +39,9 @@ final class TransferLog {
 
     private static final Comparator<Transfer> LOCATION_ORDER = Comparator.comparing(
             Transfer::holding, Comparator.comparing(Holding::resourceId).thenComparingInt(Holding::containerKey));
+
+    /** The built-in game's trade offers, which are worth nothing. A gift removes one too. */
+    private static final String TRADE_OFFER_PREFIX = PlayerRecord.CLIENT_DATA_PREFIX + "trade/";
 
     private final History history;
     private final UndoJournal journal;
@@ -51,6 +57,7 @@ final class TransferLog {
     private final Map<Location, Long> containerReplacementVersions = new HashMap<>();
     private final Map<ResourceId, Long> lostVersions = new HashMap<>();
     private final Set<EditId> dataWriterIds = new HashSet<>();
+    private final Set<EditId> dataPayerIds = new HashSet<>();
 
     private final Set<Holding> unreadHoldings = new HashSet<>();
     private final Set<EditId> unreadEditIds = new HashSet<>();
@@ -153,6 +160,30 @@ final class TransferLog {
         return resourceId.isPlayer() || (resourceId.isChunk() && !dataWriterIds.contains(deposit.editId()));
     }
 
+    /**
+     * Returns whether someone may have paid for {@code deposit}, which came from {@code sender}. Only a rule knows what its data
+     * is worth, so a write of any counts as a payment. Containers that are public or have one owner do not pay each other.
+     */
+    boolean isPurchase(Transfer deposit, Holding sender) {
+        if (dataPayerIds.contains(deposit.editId())) {
+            return true;
+        }
+        SlotTotals totals = requireNonNull(slotTotalsByEdit.get(deposit.editId()));
+        if (totals.listPayers(sender).isEmpty()) {
+            return false;
+        }
+        return !totals.streamChangedHoldings()
+                        .allMatch(holding -> holding.resourceId().isChunk())
+                || totals.streamChangedHoldings()
+                                .map(this::findContainer)
+                                .filter(Objects::nonNull)
+                                .map(container -> container.getSpec().ownerId())
+                                .filter(ownerId -> ownerId != ContainerSpec.NO_OWNER)
+                                .distinct()
+                                .count()
+                        > 1;
+    }
+
     /** Returns whether {@code recipients} are plain containers that are public or have one owner, like those of a conveyor. */
     private boolean areInterchangeable(EditId editId, List<Holding> recipients) {
         if (dataWriterIds.contains(editId)
@@ -228,13 +259,26 @@ final class TransferLog {
         if (writesData(delta)) {
             dataWriterIds.add(editId);
         }
+        if (streamDataWrites(delta).anyMatch(mutation -> !isTradeOffer(delta.resourceId(), mutation))) {
+            dataPayerIds.add(editId);
+        }
+    }
+
+    private static boolean isTradeOffer(ResourceId resourceId, Mutation mutation) {
+        return resourceId.isPlayer()
+                && mutation instanceof Mutation.SetCustomData set
+                && set.key().startsWith(TRADE_OFFER_PREFIX);
     }
 
     private boolean writesData(ResourceDelta delta) {
+        return streamDataWrites(delta).findAny().isPresent();
+    }
+
+    private Stream<Mutation> streamDataWrites(ResourceDelta delta) {
         return delta.mutations().stream()
                 .filter(mutation ->
                         mutation instanceof Mutation.SetCustomData || mutation instanceof Mutation.SetBlockData)
-                .anyMatch(selection::revertsMutation);
+                .filter(selection::revertsMutation);
     }
 
     private Transfer createTransfer(EditId editId, ResourceDelta delta, Holding holding, long addedCount) {

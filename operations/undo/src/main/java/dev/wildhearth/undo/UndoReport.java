@@ -1,6 +1,7 @@
 package dev.wildhearth.undo;
 
 import dev.wildhearth.world.undo.ChangeCounts;
+import dev.wildhearth.world.undo.Claim;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.Holding;
 import dev.wildhearth.world.undo.Location;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param debitedPlayerIds the players from whose inventories or containers this command takes items, except the selected
  *     players and each edit's own author
  * @param recoveries the items that were taken from holders to which others had moved them
+ * @param purchases the missing items that this command did not take, by the holder that paid for them
  * @param conflicts what was not reverted, by kind and location
  * @param stoppedMachines the locations of the machines that stay stopped until a rule sets them again
  * @param pausedResourceCount the resources that an unfinished command still pauses; for a preview, at its start
@@ -39,11 +42,12 @@ public record UndoReport(
         ChangeCounts changes,
         List<Long> debitedPlayerIds,
         List<Recovery> recoveries,
+        List<Recovery> purchases,
         List<ConflictTotal> conflicts,
         List<String> stoppedMachines,
         long pausedResourceCount,
         @Nullable String trimmedUntil) {
-    /** Items that were taken from {@code location}. */
+    /** Items that were followed to {@code location}. */
     public record Recovery(String location, int itemType, long uniqueId, long itemCount) {}
 
     /** The item fields are 0 unless {@code kind} concerns items. */
@@ -55,15 +59,12 @@ public record UndoReport(
             long previouslyRevertedEditCount,
             long cancelledEditCount,
             List<Long> debitedPlayerIds,
+            List<Claim> purchases,
             List<Location> stoppedMachines,
             long pausedResourceCount,
             Optional<Long> trimmedUntilMillis) {
-        var recoveredCounts = new LinkedHashMap<Holding, Long>();
         var conflictCounts = new LinkedHashMap<Conflict, Long>();
         for (Reversal reversal : reversals) {
-            reversal.usedClaims().stream()
-                    .filter(claim -> !claim.source().equals(claim.holding()))
-                    .forEach(claim -> recoveredCounts.merge(claim.source(), claim.count(), Long::sum));
             for (Conflict conflict : reversal.conflicts()) {
                 conflictCounts.merge(
                         new Conflict(conflict.kind(), conflict.location(), conflict.item(), 0),
@@ -71,12 +72,6 @@ public record UndoReport(
                         Long::sum);
             }
         }
-        var recoveries = new ArrayList<Recovery>();
-        recoveredCounts.forEach((source, count) -> recoveries.add(new Recovery(
-                source.getLocation().toString(),
-                source.item().type(),
-                source.item().uniqueId(),
-                count)));
         var conflicts = new ArrayList<ConflictTotal>();
         conflictCounts.forEach((conflict, count) -> conflicts.add(new ConflictTotal(
                 conflict.kind(),
@@ -94,12 +89,27 @@ public record UndoReport(
                 reversals.size() - revertedEditCount,
                 reversals.stream().map(Reversal::changes).reduce(ChangeCounts.ZERO, ChangeCounts::add),
                 debitedPlayerIds,
-                recoveries,
+                sumClaims(reversals.stream()
+                        .flatMap(reversal -> reversal.usedClaims().stream())
+                        .filter(claim -> !claim.source().equals(claim.holding()))),
+                sumClaims(purchases.stream()),
                 conflicts,
                 stoppedMachines.stream().map(Location::toString).toList(),
                 pausedResourceCount,
                 trimmedUntilMillis
                         .map(millis -> Instant.ofEpochMilli(millis).toString())
                         .orElse(null));
+    }
+
+    private static List<Recovery> sumClaims(Stream<Claim> claims) {
+        var counts = new LinkedHashMap<Holding, Long>();
+        claims.forEach(claim -> counts.merge(claim.source(), claim.count(), Long::sum));
+        var totals = new ArrayList<Recovery>();
+        counts.forEach((source, count) -> totals.add(new Recovery(
+                source.getLocation().toString(),
+                source.item().type(),
+                source.item().uniqueId(),
+                count)));
+        return totals;
     }
 }

@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.Claim;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditId;
@@ -17,6 +18,7 @@ import dev.wildhearth.world.undo.UndoKeys;
 import dev.wildhearth.world.undo.UndoStep;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,9 @@ final class UndoRun {
 
     /** The edits that no pass has reverted yet, in execution order. */
     private final Map<EditId, RecordedEdit> pendingEdits = new LinkedHashMap<>();
+
+    /** See {@link ItemTracer.Plan}. Each edit has those of its last attempt. */
+    private final Map<EditId, List<Claim>> purchases = new HashMap<>();
 
     private History history;
     private Optional<Long> trimmedUntilMillis = Optional.empty();
@@ -134,6 +139,13 @@ final class UndoRun {
                 cancelledEditCount,
                 steps.getDebitedPlayerIds().stream()
                         .filter(id -> !selection.getPlayerIds().contains(id))
+                        .toList(),
+                edits.stream()
+                        .map(RecordedEdit::id)
+                        .map(reversals::get)
+                        .filter(Objects::nonNull)
+                        .filter(reversal -> !reversal.conflicts().isEmpty())
+                        .flatMap(reversal -> purchases.getOrDefault(reversal.editId(), List.of()).stream())
                         .toList(),
                 listStoppedMachines(edits),
                 steps.getPausedResourceCount(),
@@ -255,6 +267,7 @@ final class UndoRun {
     private List<EditEffect> planPass(Pass pass) {
         // An edit that changed nothing, or that claims have cancelled, gets no new result.
         pendingEdits.keySet().forEach(reversals::remove);
+        pendingEdits.keySet().forEach(purchases::remove);
         List<EditEffect> effects = pendingEdits.values().stream()
                 .map(edit -> journal.reduceEffect(laterChanges.computeEffect(edit))
                         .withAllowsPartialReversal(pass == Pass.PARTIAL))
@@ -268,7 +281,9 @@ final class UndoRun {
         }
         var log = new TransferLog(
                 history, journal, target, selection, effects.getFirst().id().position());
-        return ItemTracer.addClaims(log, selection, pendingEdits, effects, pass == Pass.WHOLE);
+        ItemTracer.Plan plan = ItemTracer.addClaims(log, selection, pendingEdits, effects, pass == Pass.WHOLE);
+        purchases.putAll(plan.purchases());
+        return plan.effects();
     }
 
     private List<RecordedEdit> findLastMachineSteps() {

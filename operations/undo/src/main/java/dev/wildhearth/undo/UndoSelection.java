@@ -22,13 +22,20 @@ import org.jspecify.annotations.Nullable;
  * @param followsItems whether items that others have moved since are taken from their present holders
  * @param keptDataPrefixes custom data under these key prefixes is neither compared nor restored
  * @param lastPosition no later edit is selected, not even a machine's step
+ * @param takesFromBuyers whether items are also followed through purchases. That recovers more, and is off because the buyer
+ *     loses both items and price; turn it on if the buyers are accomplices. See {@code journal/bugs/undo-36.md}.
  */
-public record UndoSelection(AuditQuery query, boolean followsItems, List<String> keptDataPrefixes, long lastPosition) {
+public record UndoSelection(
+        AuditQuery query,
+        boolean followsItems,
+        List<String> keptDataPrefixes,
+        long lastPosition,
+        boolean takesFromBuyers) {
     /** The engine's own data. Most of it, such as quota totals and teleports, is not a rule's state. */
     private static final String RESERVED_KEY_PREFIX = "wildhearth/";
 
     private UndoSelection(AuditQuery query, boolean followsItems) {
-        this(query, followsItems, List.of(), Long.MAX_VALUE);
+        this(query, followsItems, List.of(), Long.MAX_VALUE, false);
     }
 
     /** Selects the edits of {@code playerIds}, which must not be empty, and of their machines. */
@@ -96,15 +103,19 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
             throw new IllegalArgumentException("the position range is empty: afterPosition=%d lastPosition=%d"
                     .formatted(query.afterPosition(), lastPosition));
         }
-        return new UndoSelection(query, followsItems, keptDataPrefixes, lastPosition);
+        return new UndoSelection(query, followsItems, keptDataPrefixes, lastPosition, takesFromBuyers);
     }
 
     public UndoSelection withFollowsItems(boolean newFollowsItems) {
-        return new UndoSelection(query, newFollowsItems, keptDataPrefixes, lastPosition);
+        return new UndoSelection(query, newFollowsItems, keptDataPrefixes, lastPosition, takesFromBuyers);
+    }
+
+    public UndoSelection withTakesFromBuyers(boolean newTakesFromBuyers) {
+        return new UndoSelection(query, followsItems, keptDataPrefixes, lastPosition, newTakesFromBuyers);
     }
 
     public UndoSelection withKeptDataPrefixes(List<String> prefixes) {
-        return new UndoSelection(query, followsItems, List.copyOf(prefixes), lastPosition);
+        return new UndoSelection(query, followsItems, List.copyOf(prefixes), lastPosition, takesFromBuyers);
     }
 
     List<Long> getPlayerIds() {
@@ -136,6 +147,6 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
     }
 
     private UndoSelection withQuery(AuditQuery newQuery) {
-        return new UndoSelection(newQuery, followsItems, keptDataPrefixes, lastPosition);
+        return new UndoSelection(newQuery, followsItems, keptDataPrefixes, lastPosition, takesFromBuyers);
     }
 }

@@ -32,6 +32,11 @@ final class ProvenanceModel {
         getItemNumbers(account).or(itemNumbers);
     }
 
+    /** {@code recipient} has paid for {@code items}, and can lose them only by a reversal that returns the price. */
+    void recordRefundableTransfer(Object sender, Object recipient, ItemStack items) {
+        getItemNumbers(new Account(recipient, items.type())).or(getItemNumbers(new Account(sender, items.type())));
+    }
+
     int getMaxLostCount(Object holder, int itemType) {
         var account = new Account(holder, itemType);
         return Math.min(

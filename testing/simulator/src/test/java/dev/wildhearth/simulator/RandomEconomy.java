@@ -90,6 +90,9 @@ final class RandomEconomy {
 
     final ProvenanceModel model = new ProvenanceModel();
 
+    /** Like {@link #model}, but a player's purchase adds nothing to what that player, or a later holder, may lose. */
+    final ProvenanceModel unpaidModel = new ProvenanceModel();
+
     /** By item type: what the thief's own edits took from the thief's inventory. */
     final Map<Integer, Integer> spentCounts = new HashMap<>();
 
@@ -198,7 +201,7 @@ final class RandomEconomy {
 
     private void moveItems(long actorId, Move move) {
         if (world.tryEdit(actorId, transaction -> applyMove(transaction, move))) {
-            recordMove(actorId, move, true);
+            recordMove(actorId, move);
         }
     }
 
@@ -209,8 +212,16 @@ final class RandomEconomy {
         var goods = new Move(partner, actorId, ItemStack.of(paysGold ? STONE : GOLD, count));
         if (world.tryEdit(
                 actorId, transaction -> List.of(payment, goods).forEach(move -> applyMove(transaction, move)))) {
-            recordMove(actorId, payment, false);
-            recordMove(actorId, goods, true);
+            recordMove(model, actorId, payment, false);
+            recordMove(model, actorId, goods, true);
+            for (Move move : List.of(payment, goods)) {
+                if (move.recipient().equals(THIEF_ID)) {
+                    recordMove(unpaidModel, actorId, move, true);
+                } else if (actorId == THIEF_ID) {
+                    unpaidModel.recordRefundableTransfer(move.sender(), move.recipient(), move.items());
+                }
+            }
+            recordSpending(actorId, payment);
         }
     }
 
@@ -224,6 +235,7 @@ final class RandomEconomy {
             spentCounts.merge(input.type(), input.count(), Integer::sum);
             if (input.isEmpty() || model.getMaxLostCount(actorId, input.type()) > 0) {
                 model.recordDelivery(actorId, output);
+                unpaidModel.recordDelivery(actorId, output);
             }
         }
     }
@@ -240,7 +252,7 @@ final class RandomEconomy {
             applyMove(transaction, move);
         });
         if (isSaved) {
-            recordMove(actorId, move, true);
+            recordMove(actorId, move);
         }
     }
 
@@ -250,7 +262,7 @@ final class RandomEconomy {
         world.cluster.runMillis(400);
         world.saveEdit(actorId, transaction -> transaction.removeMachine(PUMP));
         int movedCount = Math.toIntExact(world.countItems(target, GOLD) - previousCount);
-        recordMove(actorId, new Move(source, target, ScriptedWorld.createStack(GOLD, movedCount)), true);
+        recordMove(actorId, new Move(source, target, ScriptedWorld.createStack(GOLD, movedCount)));
     }
 
     private void replaceChest(long actorId, BlockPosition chest) {
@@ -266,15 +278,24 @@ final class RandomEconomy {
                 }
             });
         });
-        contents.forEach(items -> recordMove(actorId, new Move(chest, actorId, items), true));
+        contents.forEach(items -> recordMove(actorId, new Move(chest, actorId, items)));
         world.saveEdit(ADMIN_ID, transaction -> transaction.createContainer(chest, CHEST_SPEC));
     }
 
-    private void recordMove(long actorId, Move move, boolean isDelivery) {
-        model.recordTransfer(move.sender(), move.recipient(), move.items());
+    private void recordMove(long actorId, Move move) {
+        recordMove(model, actorId, move, true);
+        recordMove(unpaidModel, actorId, move, true);
+        recordSpending(actorId, move);
+    }
+
+    private static void recordMove(ProvenanceModel provenance, long actorId, Move move, boolean isDelivery) {
+        provenance.recordTransfer(move.sender(), move.recipient(), move.items());
         if (actorId == THIEF_ID && isDelivery) {
-            model.recordDelivery(move.recipient(), move.items());
+            provenance.recordDelivery(move.recipient(), move.items());
         }
+    }
+
+    private void recordSpending(long actorId, Move move) {
         if (actorId == THIEF_ID && move.sender().equals(THIEF_ID)) {
             spentCounts.merge(move.items().type(), move.items().count(), Integer::sum);
         }

@@ -38,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** From whom an undo takes items, and to whom it gives them. */
 class UndoItemsTest {
+    private static final String OFFER_KEY = "client/trade/" + THIEF_ID;
+
     @AutoClose
     private final ScriptedWorld world = new ScriptedWorld();
 
@@ -196,9 +198,59 @@ class UndoItemsTest {
         world.saveEdit(
                 HOLDER_ID, transaction -> transaction.getPlayerData(THIEF_ID).setValue("offer", new byte[] {2}));
 
-        world.revertThief();
+        world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(true));
 
         assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"items, false", "items, true", "burnedItems, false", "data, false", "data, true"})
+    void takesFromABuyerOnlyOnRequest(String price, boolean takesFromBuyers) {
+        world.grantItems(CUSTOMER_ID, STONE, 5);
+        world.withdrawItems(THIEF_ID, chest, GOLD, 30);
+        world.saveEdit(CUSTOMER_ID, transaction -> {
+            Inventory seller = transaction.getInventory(THIEF_ID);
+            seller.moveItems(ItemStack.of(GOLD, 20), transaction.getActorInventory());
+            switch (price) {
+                case "items" -> transaction.getActorInventory().moveItems(ItemStack.of(STONE, 5), seller);
+                case "burnedItems" -> destroyItems(transaction, transaction.getActorInventory(), STONE, 5);
+                default -> transaction.getPlayerData(CUSTOMER_ID).setValue("debt", new byte[] {5});
+            }
+        });
+        world.depositItems(CUSTOMER_ID, otherChest, GOLD, 8);
+
+        UndoReport report =
+                world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(takesFromBuyers));
+
+        assertThat(world.countItems(CUSTOMER_ID, GOLD) + world.countItems(otherChest, GOLD))
+                .isEqualTo(takesFromBuyers ? 0 : 20);
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(takesFromBuyers ? 60 : 40);
+        assertThat(report.purchases())
+                .isEqualTo(
+                        takesFromBuyers
+                                ? List.of()
+                                : List.of(new UndoReport.Recovery(
+                                        ResourceId.ofPlayer(CUSTOMER_ID).toString(), GOLD, 0, 20)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void followsABuiltInTradeOnlyIfItIsAGift(int priceCount) {
+        world.grantItems(CUSTOMER_ID, STONE, 5);
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.saveEdit(
+                THIEF_ID, transaction -> transaction.getPlayerData(CUSTOMER_ID).setValue(OFFER_KEY, new byte[1]));
+        world.saveEdit(CUSTOMER_ID, transaction -> {
+            transaction.getPlayerData(CUSTOMER_ID).removeValue(OFFER_KEY);
+            transaction.getInventory(THIEF_ID).moveItems(ItemStack.of(GOLD, 20), transaction.getActorInventory());
+            transaction
+                    .getActorInventory()
+                    .moveItems(ScriptedWorld.createStack(STONE, priceCount), transaction.getInventory(THIEF_ID));
+        });
+
+        world.revertThief();
+
+        assertThat(world.countItems(CUSTOMER_ID, GOLD)).isEqualTo(priceCount == 0 ? 0 : 20);
     }
 
     @Test

@@ -36,9 +36,20 @@ class UndoPropertyTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void commandsConserveValueAndTakeOnlyWhatWasReceived(long seed) {
+        runHistory(seed, THEFTS, true);
+    }
+
+    /** An uninvolved player loses at most the value that they received without paying, so no purchase makes them poorer. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void defaultCommandsLeaveNoBuyerPoorer(long seed) {
+        runHistory(seed, List.of(Operation.WITHDRAW, Operation.TRADE, Operation.TRADE), false);
+    }
+
+    private void runHistory(long seed, List<Operation> commonOperations, boolean takesFromBuyers) {
         var random = new SplittableRandom(seed);
         var economy = new RandomEconomy(world, random);
-        var operations = new ArrayList<>(THEFTS);
+        var operations = new ArrayList<>(commonOperations);
         Stream.of(Operation.values()).filter(_ -> random.nextInt(6) < seed % 5).forEach(operations::add);
         State initialState = economy.readState();
         var positions = new ArrayList<Long>();
@@ -52,8 +63,11 @@ class UndoPropertyTest {
         int undoCount = random.nextInt(4);
         for (int index = 0; index < undoCount; index++) {
             UndoReport report = runCommand(
-                    economy, world.selectPlayer(THIEF_ID).withAfterPosition(positions.get(random.nextInt(3))));
-            assertProvenanceHolds(economy, editedState);
+                    economy,
+                    world.selectPlayer(THIEF_ID)
+                            .withTakesFromBuyers(takesFromBuyers)
+                            .withAfterPosition(positions.get(random.nextInt(3))));
+            assertProvenanceHolds(economy, takesFromBuyers ? economy.model : economy.unpaidModel, editedState);
             if (index == 0 && operations.equals(THEFTS)) {
                 assertThat(report.conflicts()).isEmpty();
             }
@@ -100,12 +114,12 @@ class UndoPropertyTest {
         return report;
     }
 
-    private static void assertProvenanceHolds(RandomEconomy economy, State editedState) {
+    private static void assertProvenanceHolds(RandomEconomy economy, ProvenanceModel model, State editedState) {
         State state = economy.readState();
         for (long playerId : List.of(OWNER_ID, HOLDER_ID, CUSTOMER_ID)) {
             assertThat(editedState.getValue(playerId) - state.getValue(playerId))
                     .as("lost value: playerId=%d", playerId)
-                    .isLessThanOrEqualTo(RandomEconomy.sumValue(type -> economy.model.getMaxLostCount(playerId, type)));
+                    .isLessThanOrEqualTo(RandomEconomy.sumValue(type -> model.getMaxLostCount(playerId, type)));
         }
         for (int itemType : RandomEconomy.ITEM_TYPES) {
             assertThat(state.getCount(THIEF_ID, itemType) - editedState.getCount(THIEF_ID, itemType))

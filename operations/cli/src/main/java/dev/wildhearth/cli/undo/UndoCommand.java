@@ -71,6 +71,11 @@ public final class UndoCommand implements Callable<Integer> {
             description = "Only reports items that others have moved since, instead of taking them back.")
     private boolean leavesMovedItems;
 
+    @Option(
+            names = "--take-from-buyers",
+            description = "Also takes items from players who paid for them, and does not repay those.")
+    private boolean takesFromBuyers;
+
     @Mixin
     private final UndoOptions options = new UndoOptions();
 
@@ -86,6 +91,7 @@ public final class UndoCommand implements Callable<Integer> {
         UndoSelection selection = UndoSelection.ofAuthors(playerIds, ruleIds)
                 .withArea(area)
                 .withFollowsItems(!leavesMovedItems)
+                .withTakesFromBuyers(takesFromBuyers)
                 .withAfterPosition(afterPosition == null ? 0 : afterPosition)
                 .withTimeRange(
                         startTime == null ? Long.MIN_VALUE : startTime.toEpochMilli(),

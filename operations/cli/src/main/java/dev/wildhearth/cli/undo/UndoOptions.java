@@ -154,12 +154,9 @@ final class UndoOptions {
         if (!report.debitedPlayerIds().isEmpty()) {
             output.println("Other players who lose items: " + report.debitedPlayerIds());
         }
+        printSection("Taken from later holders", report.recoveries(), output, UndoOptions::describeRecovery);
         printSection(
-                "Taken from later holders",
-                report.recoveries(),
-                output,
-                recovery -> recovery.location()
-                        + describeItems(recovery.itemType(), recovery.uniqueId(), recovery.itemCount()));
+                "Not taken from buyers, who paid for them", report.purchases(), output, UndoOptions::describeRecovery);
         printSection(
                 "Not reverted",
                 report.conflicts(),
@@ -190,6 +187,10 @@ final class UndoOptions {
         if (entries.size() > MAX_PRINTED_LINES) {
             output.printf("  and %d more, which --json lists%n", entries.size() - MAX_PRINTED_LINES);
         }
+    }
+
+    private static String describeRecovery(UndoReport.Recovery recovery) {
+        return recovery.location() + describeItems(recovery.itemType(), recovery.uniqueId(), recovery.itemCount());
     }
 
     private static String describeItems(int itemType, long uniqueId, long itemCount) {
