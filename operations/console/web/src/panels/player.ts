@@ -1,4 +1,4 @@
-import { describeError, fetchJson, type Players, type Point, type WorldSummary } from "../api";
+import { describeError, fetchJson, sleep, type Players, type Point, type WorldSummary } from "../api";
 import { getElement, getTypedElement, setText } from "../dom";
 import type { MapView } from "../map/map-view";
 import { describePauses, describeReport, type UndoReport } from "./undo-report";
@@ -18,6 +18,12 @@ interface UndoPreview {
   report: UndoReport;
 }
 
+const CANCELLED = "Cancelled.";
+
+/** A gateway disconnects a player within a second of a kick or ban, but a kicked player may log in again. */
+const DISCONNECT_TIMEOUT_MILLIS = 3000;
+const DISCONNECT_POLL_MILLIS = 100;
+
 const getInput = (id: string) => getTypedElement(id, HTMLInputElement);
 
 export function selectPlayer(playerId: string): void {
@@ -31,12 +37,16 @@ export function selectPlayer(playerId: string): void {
 /** Finds a player, and kicks, bans or reverts that player after a confirmation. */
 export function startPlayerPanel(map: MapView, world: WorldSummary): void {
   let player = "";
+  const fetchPlayers = () =>
+    fetchJson<Players>("players", { x: 0, z: 0, width: world.sideChunks, depth: world.sideChunks });
+  const waitUntilOffline = async () => {
+    const deadlineMillis = performance.now() + DISCONNECT_TIMEOUT_MILLIS;
+    while (performance.now() < deadlineMillis && (await fetchPlayers()).players.some(({ id }) => id === player))
+      await sleep(DISCONNECT_POLL_MILLIS);
+  };
   const findPlayer = async () => {
     setText("player-summary", "");
-    const [summary, online] = await Promise.all([
-      fetchJson<PlayerSummary>("player", { player }),
-      fetchJson<Players>("players", { x: 0, z: 0, width: world.sideChunks, depth: world.sideChunks }),
-    ]);
+    const [summary, online] = await Promise.all([fetchJson<PlayerSummary>("player", { player }), fetchPlayers()]);
     const current = online.players.find(({ id }) => id === player);
     const position = current ?? summary.savedPosition;
     const absence = online.unansweredGatewayCount > 0 ? "is on no gateway that answered" : "is offline";
@@ -60,6 +70,8 @@ export function startPlayerPanel(map: MapView, world: WorldSummary): void {
   });
   bindForm("player-actions", async (action) => {
     const result = await (action === "undo" ? undoEdits(player) : changeBan(player, action));
+    if ((action === "kick" || action === "ban") && result !== CANCELLED)
+      await waitUntilOffline().catch(() => undefined);
     await findPlayer().catch(() => undefined);
     return result;
   });
@@ -89,8 +101,7 @@ async function changeBan(player: string, action: string): Promise<string> {
     machines: Number(getInput("ban-machines").checked),
   };
   const terms = `${query.minutes ? ` for ${query.minutes} minutes` : " permanently"}${query.machines ? ", and suspend their machines" : ""}`;
-  if (!confirm(`${getElement(action).textContent} player ${player}${action === "ban" ? terms : ""}?`))
-    return "Cancelled.";
+  if (!confirm(`${getElement(action).textContent} player ${player}${action === "ban" ? terms : ""}?`)) return CANCELLED;
   await fetchJson(action, query, "POST");
   return `The ${action} is saved.`;
 }
@@ -109,7 +120,7 @@ async function undoEdits(player: string): Promise<string> {
     if (
       !confirm(`${notice}Undo all that player ${player} did ${range}?${debits}\n\nPreview: ${describeReport(report)}`)
     )
-      return ["Cancelled.", ...describePauses(report)].join("\n");
+      return [CANCELLED, ...describePauses(report)].join("\n");
     result = await fetchJson<UndoPreview | UndoReport>("undo", { player, since, endPosition, playersDigest }, "POST");
     notice = "Items have moved to other players since the preview. ";
   }

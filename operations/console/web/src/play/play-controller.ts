@@ -72,6 +72,8 @@ export class PlayController {
     getElement("grant-items").addEventListener("click", () =>
       this.submitEdit("Get starter items", grantItems({ items: STARTER_ITEMS })),
     );
+    const lastGuestNumber = sessionStorage.getItem("last-guest");
+    if (lastGuestNumber) getTypedElement("guest-number", HTMLInputElement).value = lastGuestNumber;
     const [guestNumber, x = 0, z = 0] = sessionStorage.getItem("guest")?.split(",").map(Number) ?? [];
     if (guestNumber) {
       map.showPoint({ x, z });
@@ -116,6 +118,8 @@ export class PlayController {
       },
     });
     this.client = client;
+    getTypedElement("guest-number", HTMLInputElement).value = String(guestNumber);
+    sessionStorage.setItem("last-guest", String(guestNumber));
     setText("guest-name", `Guest ${guestNumber}`);
     setText("play-message", "");
     getElement("failed-edits").replaceChildren();

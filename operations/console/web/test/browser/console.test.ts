@@ -351,6 +351,72 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     await Promise.all([owner.close(), visitor.close()]);
   });
 
+  await context.test("joins as the previous guest after a reload and Leave", async () => {
+    const tab = await createPage();
+    await joinAsGuest(tab, 11);
+    for (const reloadsFirst of [true, false]) {
+      if (reloadsFirst) await tab.reload();
+      await waitForText(tab, "#guest-position", /\d+, \d+, \d+/);
+      await tab.click("#leave");
+      if (!reloadsFirst) await tab.reload();
+      await tab.getByRole("button", { name: "Join here" }).click();
+      await waitForText(tab, "#guest-position", /\d+, \d+, \d+/);
+      assert.equal(await tab.textContent("#guest-name"), "Guest 11");
+    }
+    await tab.close();
+  });
+
+  const findGuest = async (tab: Page, playerId: string) => {
+    await tab.fill("#player-id", playerId);
+    await tab.press("#player-id", "Enter");
+    await waitForText(tab, "#player-summary", `${playerId} is online`);
+  };
+
+  await context.test("shows a player as offline after a kick or ban", async () => {
+    const tab = await createPage();
+    tab.on("dialog", (dialog) => void dialog.accept());
+    for (const action of ["kick", "kick", "ban"]) {
+      await joinAsGuest(tab, 12);
+      await findGuest(tab, "4000000000000000012");
+      await tab.click(`#${action}`);
+      await waitForText(tab, "#player-result", `The ${action} is saved.`);
+      assert.match(await tab.innerText("#player-summary"), /is offline|is on no gateway/);
+      await waitForText(tab, "#play-message", /KICKED|BANNED/);
+      await tab.goto("about:blank");
+    }
+    await tab.close();
+  });
+
+  await context.test("asks again before an undo takes from a player whom its preview did not name", async () => {
+    const [holder, author] = [await createPage(), await createPage()];
+    await joinAsGuest(holder, 13);
+    await findStack(holder, "#inventory", "Shared chest × 4").click();
+    await clickLoadedColumn(holder, -4);
+    await waitForText(holder, "#play-message", "Place Shared chest: saved");
+    await clickColumn(holder, -4);
+    await joinAsGuest(author, 14);
+    await clickLoadedColumn(author, -4);
+    await author.locator("#container button").first().waitFor();
+    await findStack(author, "#inventory", "Gold ore × 16").click();
+    await waitForText(author, "#play-message", /Deposit .*: saved/);
+    await findGuest(author, "4000000000000000014");
+
+    const firstDialog = author.waitForEvent("dialog");
+    await author.click("#undo");
+    const preview = await firstDialog;
+    await findStack(holder, "#container", "Gold ore × 16").click();
+    await waitForText(holder, "#play-message", /Withdraw .*: saved/);
+    const [secondPreview] = await Promise.all([author.waitForEvent("dialog"), preview.accept()]);
+
+    assert.doesNotMatch(preview.message(), /4000000000000000013/);
+    assert.match(secondPreview.message(), /takes items from players 4000000000000000013/);
+    await findStack(holder, "#inventory", "Gold ore × 32").waitFor();
+    await secondPreview.accept();
+    await waitForText(author, "#player-result", "Reverted 2 edits, with 0 skipped");
+    await findStack(holder, "#inventory", "Gold ore × 16").waitFor();
+    await Promise.all([holder.close(), author.close()]);
+  });
+
   await context.test("moves only the chosen stack at a double click", async () => {
     const tab = await createPage();
     await joinAsGuest(tab, 10);

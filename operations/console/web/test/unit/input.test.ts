@@ -13,6 +13,15 @@ test("parses block and chunk coordinates inside the world", () => {
   for (const text of ["", "5", "-1, 2", "100, 2", "chunk 7 1"]) assert.equal(parseLocation(text, 100), undefined);
 });
 
+test("parses thousands separators, and refuses groups that could be coordinates", () => {
+  for (const text of ["1,000, 500", "1,000 500", "x=1,000, y=64, z=500", "1000,500", "1,000.5; 500"])
+    assert.deepEqual(parseLocation(text, 8192), { x: 1000, z: 500 }, text);
+  assert.deepEqual(parseLocation("500, 1,200", 8192), { x: 500, z: 1200 });
+  assert.deepEqual(parseLocation("100,200", 8192), { x: 100, z: 200 });
+  for (const text of ["1,000", "1,000,500", "1 000, 500", "1,500,500"])
+    assert.equal(parseLocation(text, 8192), undefined, text);
+});
+
 test("describes failures without parameters", () => {
   assert.equal(
     describeFailure({ status: "rejected", reason: "out of reach: position=(1,2,3)" }),
