@@ -20,8 +20,10 @@ import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -83,10 +85,19 @@ class UndoFaultTest {
             faults.startFaults();
             UndoSelection selection = UndoSelection.ofAuthors(List.of(), ALL_RULE_IDS);
             long endMillis = cluster.getClockMillis();
+            var pausedPosition = new AtomicLong();
+            Runnable onStep = () -> {
+                if (stepsClocks) {
+                    if (pausedPosition.get() == 0) {
+                        pausedPosition.set(operator.clients.fetchLogPosition());
+                    }
+                    stepWallClocks(cluster);
+                }
+            };
             for (int runCount = 1; runCount <= MAX_FAULTY_RUN_COUNT; runCount++) {
                 long startMillis = startsWithNewestEdits ? endMillis - runCount * 1200L : 0;
                 runInterruptibleUndo(
-                        operator, selection.withTimeRange(startMillis, Long.MAX_VALUE), cluster, stepsClocks);
+                        operator, selection.withTimeRange(startMillis, Long.MAX_VALUE), cluster.getChoices(), onStep);
                 if (!startsWithNewestEdits) {
                     simulation.runFor(cluster.getChoices().drawDuration(100, 1500));
                 }
@@ -97,6 +108,14 @@ class UndoFaultTest {
             cluster.waitUntilReplicated();
             UndoReport report = operator.revertEdits(selection);
 
+            if (stepsClocks) {
+                assertThat(pausedPosition).hasPositiveValue();
+                UndoReport laterEdits =
+                        operator.undo.previewEdits(selection.withAfterPosition(pausedPosition.get()), _ -> {});
+                assertThat(laterEdits.revertedEditCount() + laterEdits.skippedEditCount())
+                        .as("edits during the pause")
+                        .isZero();
+            }
             if (!startsWithNewestEdits) {
                 assertThat(report.conflicts()).isEmpty();
                 assertThat(operator.readContents(streamPlayerIds())).isEqualTo(expectedContents);
@@ -122,12 +141,11 @@ class UndoFaultTest {
     }
 
     private static void runInterruptibleUndo(
-            UndoOperator operator, UndoSelection selection, SimulatedCluster cluster, boolean stepsClocks) {
-        Choices choices = cluster.getChoices();
+            UndoOperator operator, UndoSelection selection, Choices choices, Runnable onStep) {
         try {
             operator.undo.revertEdits(selection, progress -> {
-                if (stepsClocks && (progress.phase() == UndoProgress.Phase.REVERTING || choices.drawEvent(0.02))) {
-                    stepWallClock(cluster);
+                if (progress.phase() == UndoProgress.Phase.REVERTING) {
+                    onStep.run();
                 }
                 if (progress.phase() == UndoProgress.Phase.REVERTING && choices.drawEvent(0.3)) {
                     throw new InterruptedUndoException();
@@ -138,15 +156,19 @@ class UndoFaultTest {
         }
     }
 
-    /** Steps the clock of any server by up to a day, in either direction. */
-    private static void stepWallClock(SimulatedCluster cluster) {
+    /** Steps the clock of each server with a probability of one half, by up to a day in either direction. */
+    private static void stepWallClocks(SimulatedCluster cluster) {
         Choices choices = cluster.getChoices();
-        Role role = choices.drawElement(List.of(Role.WORKER, Role.GATEWAY, Role.CHUNKSTORE, Role.LOCK, Role.COMMITLOG));
-        ClusterNode node = choices.drawElement(cluster.getNodes(role));
-        node.getMachine()
-                .getClock()
-                .stepWallClock(choices.drawDuration(100, 86_400_000).multipliedBy(choices.drawEvent(0.5) ? 1 : -1));
-        cluster.getTimeline().addClockStep(node.getId().toString(), cluster.getClockMillis(), cluster.getClockMillis());
+        for (Role role : EnumSet.complementOf(EnumSet.of(Role.ADMIN))) {
+            for (ClusterNode node : cluster.getNodes(role)) {
+                if (choices.drawEvent(0.5)) {
+                    Duration step = choices.drawDuration(100, 86_400_000).multipliedBy(choices.drawEvent(0.5) ? 1 : -1);
+                    node.getMachine().getClock().stepWallClock(step);
+                    cluster.getTimeline()
+                            .addClockStep(node.getId().toString(), cluster.getClockMillis(), cluster.getClockMillis());
+                }
+            }
+        }
     }
 
     private static LongStream streamPlayerIds() {
