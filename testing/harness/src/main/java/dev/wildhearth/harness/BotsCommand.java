@@ -11,6 +11,7 @@ import dev.wildhearth.bench.coordination.RunDefinition;
 import dev.wildhearth.bench.layout.WorldLayout;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.result.ShardSummary;
+import dev.wildhearth.bench.run.ShardSizing;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.evidence.DigestCache;
@@ -83,6 +84,10 @@ public final class BotsCommand implements Callable<Integer> {
     @Option(names = "--child-process", hidden = true)
     private boolean isChildProcess;
 
+    /** Set by the start script, which then starts the shards with that many MiB of heap. */
+    @Option(names = "--print-heap-size", hidden = true)
+    private boolean printsHeapSize;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (accessFile.isPresent() == clusterDirectory.isPresent()) {
@@ -95,13 +100,19 @@ public final class BotsCommand implements Callable<Integer> {
         if (isChildProcess) {
             var _ = ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> System.exit(1));
         }
-        var process = new BotProcess(
-                shardIndexes.stream()
-                        .distinct()
-                        .map(index -> new ShardId(index, shardCount))
-                        .toList(),
-                digestCacheFile == null ? DigestCache.allocateShared() : DigestCache.mapFile(digestCacheFile));
+        List<ShardId> shards = shardIndexes.stream()
+                .distinct()
+                .map(index -> new ShardId(index, shardCount))
+                .toList();
         ScenarioSource source = scenario.readSource();
+        if (printsHeapSize) {
+            spec.commandLine()
+                    .getOut()
+                    .println(ShardSizing.computeHeapMib(source.parseScenario(), shards.size(), shardCount));
+            return 0;
+        }
+        var process = new BotProcess(
+                shards, digestCacheFile == null ? DigestCache.allocateShared() : DigestCache.mapFile(digestCacheFile));
         process.runShards(shard -> accessFile.isPresent()
                         ? runCoordinated(source, shard, process, accessFile.get())
                         : runIndependently(source, shard, process, clusterDirectory.orElseThrow()))

@@ -39,12 +39,11 @@ final class ShardProcesses implements AutoCloseable {
         Files.writeString(output.getScenarioFile(), definition.scenario().text());
         String affinity = cpus.formatAffinity(cpus.botCpus());
         List<List<Integer>> shardsByProcess = assignShards(scenario, definition.shardCount());
-        int sharedCount = Population.countSharedShards(scenario, definition.shardCount());
         for (int processIndex = 0; processIndex < shardsByProcess.size(); processIndex++) {
             List<String> shardIndexes = shardsByProcess.get(processIndex).stream()
                     .map(String::valueOf)
                     .toList();
-            int heapMib = ShardSizing.computeHeapMib(scenario, (double) shardIndexes.size() / sharedCount);
+            int heapMib = ShardSizing.computeHeapMib(scenario, shardIndexes.size(), definition.shardCount());
             List<String> command = JavaCommand.createPrefix(affinity);
             command.addAll(JavaCommand.SHARED_MACHINE_OPTIONS);
             command.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));

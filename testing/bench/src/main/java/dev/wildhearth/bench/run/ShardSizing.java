@@ -2,14 +2,15 @@ package dev.wildhearth.bench.run;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wildhearth.bench.cluster.CpuAllocation;
+import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.bench.scenario.Scenario;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
-/** Computes how many shards and processes a scenario's bots need on this machine. */
-final class ShardSizing {
+/** Computes how many shards and processes, and how much heap, a scenario's bots need on this machine. */
+public final class ShardSizing {
     private static final int PREFERRED_PLAYERS_PER_SHARD = 500;
     private static final int PREFERRED_EDITS_PER_SHARD_SECOND = 2000;
 
@@ -30,6 +31,9 @@ final class ShardSizing {
     /** Holds the edits of the timeout's 10 s, and the garbage of a collection cycle. */
     private static final double HEAP_MIB_PER_EDIT_SECOND = 0.04;
 
+    /** Each shard has a model of the whole scenario's layout and players. */
+    private static final double MODEL_MIB_PER_PLAYER = 0.0005;
+
     private ShardSizing() {}
 
     /** A shard has one event loop, and a quarter of the bots' processors is left for other threads if the load allows. */
@@ -44,13 +48,14 @@ final class ShardSizing {
                 Math.max(requiredCount, Math.min(preferredCount, cpus.botCpus().size() * 3 / 4)));
     }
 
-    /** Returns the heap of a process that runs {@code loadFraction} of the scenario's players. */
-    static int computeHeapMib(Scenario scenario, double loadFraction) {
-        return BASE_HEAP_MIB
-                + (int) (loadFraction
-                        * Math.max(
-                                HEAP_MIB_PER_PLAYER * scenario.getPlayerCount(),
-                                HEAP_MIB_PER_EDIT_SECOND * computePeakEditsPerSecond(scenario)));
+    /** Returns the heap of a process that runs {@code processShardCount} of the {@code shardCount} shards. */
+    public static int computeHeapMib(Scenario scenario, int processShardCount, int shardCount) {
+        double loadMib = Math.max(
+                HEAP_MIB_PER_PLAYER * scenario.getPlayerCount(),
+                HEAP_MIB_PER_EDIT_SECOND * computePeakEditsPerSecond(scenario));
+        double shardMib = loadMib / Population.countSharedShards(scenario, shardCount)
+                + MODEL_MIB_PER_PLAYER * scenario.getPlayerCount();
+        return BASE_HEAP_MIB + (int) (processShardCount * shardMib);
     }
 
     private static double computePeakEditsPerSecond(Scenario scenario) {
