@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
 /** All players of a scenario. Every shard computes the same, so each knows where the others' players are. */
@@ -101,13 +102,30 @@ public final class Population {
 
     /**
      * Deals the players in turn, so that every shard has the same share of each group. Abusive players get the last shard
-     * to themselves, so that their traffic delays no other bot.
+     * to themselves, so that their traffic delays no other bot. If most players log in during a phase, they get their own
+     * share of the shards, so that their TLS handshakes do not delay the edits of those who are online.
      */
     public List<Player> listShardPlayers(int shardIndex, int shardCount) {
         int sharedCount = countSharedShards(scenario, shardCount);
+        List<Player> sharedPlayers = players.stream()
+                .filter(player -> player.kind() != ClientKind.ABUSIVE)
+                .toList();
+        long lateCount = sharedPlayers.stream()
+                .filter(player -> player.loginSeconds() >= 0)
+                .count();
+        int lateShardCount =
+                2 * lateCount > sharedPlayers.size() ? (int) (sharedCount * lateCount / sharedPlayers.size()) : 0;
+        int earlyShardCount = sharedCount - lateShardCount;
+        ToIntFunction<Player> selectShard = player -> {
+            if (player.kind() == ClientKind.ABUSIVE) {
+                return shardCount - 1;
+            }
+            return player.loginSeconds() >= 0 && lateShardCount > 0
+                    ? earlyShardCount + player.index() % lateShardCount
+                    : player.index() % earlyShardCount;
+        };
         return players.stream()
-                .filter(player -> shardIndex
-                        == (player.kind() == ClientKind.ABUSIVE ? shardCount - 1 : player.index() % sharedCount))
+                .filter(player -> selectShard.applyAsInt(player) == shardIndex)
                 .toList();
     }
 

@@ -26,6 +26,21 @@ class PopulationTest {
     private final RandomGenerator random = new SplittableRandom(1);
 
     @Test
+    void separatesAMajorityOfLateLoginsFromTheOnlinePlayers() {
+        Scenario scenario = Scenarios.createScenario(
+                "groups: {early: {player_count: 10, placement: {region: town}}, late: {player_count: 90, placement: {region: town}, login: {phase: steady, window_s: 1}}}");
+        var population = new Population(scenario, WorldLayout.computeForBots(scenario));
+
+        assertThat(population.listShardPlayers(0, 1)).isEqualTo(population.getPlayers());
+        assertThat(population.listShardPlayers(0, 4)).isEqualTo(population.getPlayers("early"));
+        for (int shardIndex = 1; shardIndex < 4; shardIndex++) {
+            assertThat(population.listShardPlayers(shardIndex, 4))
+                    .hasSize(30)
+                    .isSubsetOf(population.getPlayers("late"));
+        }
+    }
+
+    @Test
     void computesTheSameTrajectoriesWheneverTheyAreEvaluated() {
         Population otherShard = createPopulation(SCENARIO);
         for (Player player : population.getPlayers()) {
