@@ -24,3 +24,9 @@ it has in the full scenario.
 | Scenario | Generator lag, p99 | Bots' cores | Result |
 |---|--:|--:|---|
 | `overload.yaml`, up to 20,000 edits/s on 4 threads | 2.8 ms | 0.5 | 78% of the edits failed, and at most 0.3% of any class were rejected by a rule. `goodput_ratio` was 0.11 and 0.08, and 95% of the players starved at the peak. |
+| `launch.yaml`, 3,600 logins in 2 s on 4 threads | 34 ms | 0.7 | Invalid. 1,201 players were online in the phase `full`, and 2,799 had no answer. |
+
+A profile showed the bots' threads busy with connecting and TLS handshakes during the login wave, while the online players' edits waited for up to 200 ms.
+If most players log in late, they now get their own share of the threads. In a shorter run against servers with a login queue, that lowered the lag's p99 from
+61 ms to 4.3 (one run each, the first with a profiler). The late players' own threads still read frames up to 200 ms late during the wave, which `login_wait` and `view_load` include.
+Limiting the concurrent handshakes was rejected, because it would weaken the wave.

@@ -43,15 +43,16 @@ for pattern in CHANGELOG.md javadoc/dev/wildhearth/api/GamePlugin.html 'npm/*.tg
 done
 "$full_home/bin/wildhearth" simulate --seeds 1 | tail -n 1
 
-touch "$full_home/lib/wildhearth-runtime-0.0.1.jar"
-if output=$("$full_home/bin/wildhearth" --version 2>&1) || [[ $output != *wildhearth-runtime-0.0.1.jar* ]]; then
-  report_failure "a jar of another version is not refused by name: output=$output"
-fi
 # The command fails for lack of a cluster, after its JVM has printed the heap size.
 bots_output=$(WILDHEARTH_JAVA_OPTIONS=-XX:+PrintCommandLineFlags "$full_home/bin/wildhearth" bots "$OLDPWD/scenarios/smoke.yaml" \
   --shard-index 0 --shard-count 1 --dir missing --output bots 2>&1 || true)
 [[ $bots_output =~ MaxHeapSize=([0-9]+) ]] && ((BASH_REMATCH[1] < 1 << 29)) ||
   report_failure "the heap of 60 bots is not below 512 MiB: output=$bots_output"
+
+touch "$full_home/lib/wildhearth-runtime-0.0.1.jar"
+if output=$("$full_home/bin/wildhearth" --version 2>&1) || [[ $output != *wildhearth-runtime-0.0.1.jar* ]]; then
+  report_failure "a jar of another version is not refused by name: output=$output"
+fi
 
 size_bytes=$(wc -c <"$server_archive")
 ((size_bytes < MAX_SERVER_ARCHIVE_BYTES)) ||
