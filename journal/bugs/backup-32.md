@@ -26,6 +26,8 @@ by the workers' stamps, and refuses if a stamp is outside its file's period or o
 - Require all three clocks to agree. A backup host that is 20 s behind would then block every time, which backup-11 had fixed.
 - A persistent retention counter. It needs a write before pruning, which a full volume refuses ([backup-12](backup-12.md)). The kernel's boot id and uptime in the manifest need none.
 
+**A wrong first version.** In 2 of 150 seeds of `ClockStepTest`, a window began up to 2 s after the requested time, because the preceding file's time ran backwards. A window now always encloses the time.
+
 **Cost and limits.** The search reads every header of the series. A commit latency above 2 s looks like a wrong clock, so such periods need `--position`. Equally wrong clocks, and a worker's error within one
 file's period that no other batch contradicts, stay invisible. Finer times from the leader would narrow the second.
 

@@ -129,23 +129,18 @@ final class TimeSearch {
     /** The indexes are the inclusive bounds of consecutive intervals that may include the time. */
     private Optional<Result> searchIntervals(List<Interval> intervals, int firstIndex, int lastIndex)
             throws IOException {
-        // Each side needs a second clock: the host's, or that of a batch.
         int startIndex = firstIndex;
-        while (startIndex > 0
-                && !intervals.get(startIndex).start().isConfirmed()
-                && (startIndex == firstIndex || !intervals.get(startIndex).hasRecords())) {
+        while (startIndex > 0 && !isUsableStart(intervals.get(startIndex), startIndex < firstIndex)) {
             startIndex--;
         }
         int endIndex = lastIndex;
-        while (endIndex + 1 < intervals.size()
-                && !intervals.get(endIndex).end().isConfirmed()
-                && (endIndex == lastIndex || !intervals.get(endIndex).hasRecords())) {
+        while (endIndex + 1 < intervals.size() && !isUsableEnd(intervals.get(endIndex), endIndex > lastIndex)) {
             endIndex++;
         }
         TimeWindow window = readWindow(intervals.subList(startIndex, endIndex + 1));
-        boolean isBeforeSegment = firstIndex == 0 && window.getStart().logMillis() > millis;
+        boolean isBeforeSegment = startIndex == 0 && window.getStart().logMillis() > millis;
         boolean isAfterSegment =
-                lastIndex + 1 == intervals.size() && window.getEnd().logMillis() < millis && !window.hasExcludedBatch();
+                endIndex + 1 == intervals.size() && window.getEnd().logMillis() < millis && !window.hasExcludedBatch();
         if (isBeforeSegment || isAfterSegment) {
             return Optional.empty();
         }
@@ -160,6 +155,17 @@ final class TimeSearch {
                                     intervals.get(lastIndex).end().position()));
         }
         return Optional.of(new Result(window.getPosition(), window.selectPlugins()));
+    }
+
+    /** Each end of a window needs a second clock: the host's, or that of a batch that is clearly on that side of the time. */
+    private boolean isUsableStart(Interval interval, boolean isBeforeTime) {
+        return interval.start().logMillis() <= millis
+                && (interval.start().isConfirmed() || (isBeforeTime && interval.hasRecords()));
+    }
+
+    private boolean isUsableEnd(Interval interval, boolean isAfterTime) {
+        return interval.end().logMillis() >= millis
+                && (interval.end().isConfirmed() || (isAfterTime && interval.hasRecords()));
     }
 
     /** Omits damaged files that begin after the time. */

@@ -55,7 +55,8 @@ class ClockStepTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("seedCount", 12));
+        // In seeds 57 and 110, the log'"'"'s time decreases just before the requested time.
+        return LongStream.concat(LongStream.of(57, 110), LongStream.range(0, Long.getLong("seedCount", 12)));
     }
 
     @ParameterizedTest
@@ -155,9 +156,11 @@ class ClockStepTest {
             RestorePoint point;
             try {
                 point = series.findPoint(time);
+                var _ = point.findPluginVersion();
             } catch (BackupException e) {
                 assertThat(e)
-                        .hasMessageFindingMatch("restore with --position|ends before|no complete full backup precedes");
+                        .hasMessageFindingMatch(
+                                "restore with --position|--plugin-version|ends before|no complete full backup precedes");
                 boolean isRetained = !time.isBefore(retentionStart) && !time.isAfter(endTime);
                 assertThat(fault == Fault.NONE && isRetained)
                         .as("refused without a fault: %s", e)
