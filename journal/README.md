@@ -11,6 +11,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Design review](design/design-review.md)
 - [Resources, transactions and encodings](design/data-model.md)
 - [Lease safety, clocks and fencing](design/lease-safety.md)
+- [What wall clocks may decide](design/wall-clocks.md)
 - [One runtime interface, real and simulated](design/runtime.md)
 - [Review against the libraries' source](design/library-review.md)
 - [The cost of the safety work](design/safety-cost.md)

@@ -1,4 +1,4 @@
-# hang-19: block updates are late after most clocks have been ahead (open)
+# hang-19: block updates are late after most clocks have been ahead
 
 **Found by** a model, as a limit of [core-21](core-21.md). Reproduced in the simulator.
 
@@ -18,7 +18,11 @@
 A horizon that helps runs correct long timers early, with no clock fault at all. None helps a rule that stores its deadline, as the documentation
 advises: it compares that with the current tick, and waits on. The change was discarded.
 
-**Designs, not implemented.** Storing the tick of the scheduling too would show that it lies in the future; that changes the formats of chunks, deltas, undo and the stores' index
+**Earlier designs.** Storing the tick of the scheduling too would show that it lies in the future; that changes the formats of chunks, deltas, undo and the stores' index
 of due updates, and would not correct a rule's own deadline either. A cluster-wide tick that never decreases would make one wrong clock permanent, and stop every machine of a restored backup.
 
-**Test.** `WorkerClockTest.runsBlockUpdateThatWasScheduledWhileAllClocksWereAhead` is expected to fail.
+**Fix.** The [world time](../design/wall-clocks.md#the-world-time). It never decreases, but both objections fall away: it reads no wall clock after its start, and a restore
+continues from the backup's value. Deadlines that rules store are right too. `ClockComparison` is gone.
+
+**Tests.** `WorkerClockTest.runsBlockUpdateThatWasScheduledWhileAllClocksWereAhead` was an expected failure. The same class checks power losses and rollbacks of the lock service, alone and
+with the log. `MachineTickTest` needs ticks that go back, which clock steps no longer cause, so it now gives the worker a shifted clock directly.

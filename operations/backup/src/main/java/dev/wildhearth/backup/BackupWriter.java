@@ -159,6 +159,7 @@ public record BackupWriter(
                 hostTime.uptimeMillis(),
                 snapshot.head().createWitness(snapshot.position()).incarnation(),
                 snapshot.getRolloutNumber(),
+                snapshot.head().worldMillis(),
                 snapshot.world(),
                 counter.toCensus(snapshot.position()));
     }

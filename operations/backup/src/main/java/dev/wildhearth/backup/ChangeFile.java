@@ -70,8 +70,9 @@ record ChangeFile(Path path, Header header) {
      *
      * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the end position, or 0 if unknown
      * @param rolloutStarts the plug-ins at the start of the range, and the later ones; empty in format version 1
+     * @param worldMillis the world time when the range was saved, or 0 if unknown
      */
-    record Origin(long logIncarnation, List<RolloutStart> rolloutStarts) {}
+    record Origin(long logIncarnation, List<RolloutStart> rolloutStarts, long worldMillis) {}
 
     /** {@code endHostTime} is the host's reading at the range's {@code endMillis}, if the range ends at a head of the log. */
     record Header(
@@ -83,7 +84,7 @@ record ChangeFile(Path path, Header header) {
 
     record Version1Header(long instanceId, Range range, List<PartitionSummary> partitions) {
         Header toHeader() {
-            return new Header(instanceId, range, partitions, new Origin(0, List.of()), Optional.empty());
+            return new Header(instanceId, range, partitions, new Origin(0, List.of(), 0), Optional.empty());
         }
     }
 
@@ -96,7 +97,7 @@ record ChangeFile(Path path, Header header) {
             List<RolloutStart> starts =
                     origin.activations().stream().map(this::toRolloutStart).toList();
             return new Header(
-                    instanceId, range, partitions, new Origin(origin.logIncarnation(), starts), Optional.empty());
+                    instanceId, range, partitions, new Origin(origin.logIncarnation(), starts, 0), Optional.empty());
         }
 
         /** The format has no position of a deployment, which may be anywhere in the range, or after a part of a split range. */

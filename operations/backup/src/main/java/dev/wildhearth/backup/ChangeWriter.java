@@ -209,7 +209,7 @@ final class ChangeWriter {
                 partialFile,
                 source.getWorld(),
                 range,
-                new ChangeFile.Origin(witness.incarnation(), rollouts),
+                new ChangeFile.Origin(witness.incarnation(), rollouts, head.worldMillis()),
                 endHostTime,
                 source.getThreadCount(),
                 (partition, consumer) -> readPartition(partition, range, consumer));

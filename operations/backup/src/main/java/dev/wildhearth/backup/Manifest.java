@@ -25,6 +25,7 @@ import java.time.Instant;
  * @param hostUptimeMillis the same moment by that host's monotonic clock
  * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the marker's position, or 0 if unknown
  * @param rolloutNumber the deployment of the backup's plug-ins, or 0 if none is known
+ * @param worldTimeMillis the world time from which a restore continues, or 0 if unknown
  * @param census the stores' own count at the marker, which is not derived from the backup's files
  */
 public record Manifest(
@@ -35,6 +36,7 @@ public record Manifest(
         long hostUptimeMillis,
         long logIncarnation,
         long rolloutNumber,
+        long worldTimeMillis,
         WorldSettings world,
         Census census) {
     static final String FILE_NAME = "manifest.json";
@@ -61,6 +63,7 @@ public record Manifest(
         if (version < 3) {
             fields.put("host_boot_id", "").put("host_uptime_millis", 0);
         }
+        fields.put("world_time_millis", fields.path("world_time_millis").asLong(0));
         return MAPPER.treeToValue(document, Manifest.class);
     }
 

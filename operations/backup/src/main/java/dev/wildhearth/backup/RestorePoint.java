@@ -77,6 +77,13 @@ public final class RestorePoint {
         return base;
     }
 
+    /** Returns the world time from which a restored world continues, or 0 if the backup has none. */
+    long getWorldMillis() {
+        return changeFiles.stream()
+                .mapToLong(file -> file.header().origin().worldMillis())
+                .reduce(base.getManifest().worldTimeMillis(), Math::max);
+    }
+
     public long getPosition() {
         return position;
     }

@@ -31,7 +31,8 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         if (Files.exists(target.root()) && !isResultOf(stagingDirectory, target)) {
             throw new BackupException("a restore needs a directory that does not exist: dir=" + target.root());
         }
-        ClusterConfig restoredConfig = config.withSection(WorldSection.NAME, deriveWorld(config));
+        ClusterConfig restoredConfig = config.withSection(WorldSection.NAME, deriveWorld(config))
+                .withField("lock.initial_world_time_millis", Long.toString(point.getWorldMillis()));
         try (var _ = lockStagingDirectory(stagingDirectory)) {
             try {
                 if (!isResultOf(stagingDirectory, target)) {

@@ -80,7 +80,7 @@ class BackupTest {
     void refusesUnknownFormatVersion() throws IOException {
         Manifest manifest = Manifest.readFrom(backupDirectory);
         replaceManifest(
-                new Manifest(4, manifest.createdAt(), manifest.createdAt(), "", 0, 0, 0, WORLD, manifest.census()));
+                new Manifest(4, manifest.createdAt(), manifest.createdAt(), "", 0, 0, 0, 0, WORLD, manifest.census()));
 
         assertThatThrownBy(this::verifyBackup).hasMessageContaining("format_version=4");
     }
@@ -216,6 +216,7 @@ class BackupTest {
                 Instant.EPOCH.toString(),
                 Instant.EPOCH.toString(),
                 "",
+                0,
                 0,
                 0,
                 0,

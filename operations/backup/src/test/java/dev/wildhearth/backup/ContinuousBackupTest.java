@@ -679,6 +679,14 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void restorePointHasWorldTimeOfItsLastFile() throws IOException {
+        long baseMillis = series.findPoint(25).getBase().getManifest().worldTimeMillis();
+
+        assertThat(baseMillis).isPositive();
+        assertThat(series.findPoint(25).getWorldMillis()).isGreaterThan(baseMillis);
+    }
+
+    @Test
     void refusesSecondCommand() throws IOException {
         try (var _ = openBackup(FOREVER, FOREVER)) {
             assertThatThrownBy(this::updateSeries).hasMessageContaining("another backup is running");

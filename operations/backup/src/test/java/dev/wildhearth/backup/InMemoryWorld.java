@@ -207,7 +207,8 @@ final class InMemoryWorld implements ChangeSource {
                 fetchPosition(),
                 getCurrentTime().plus(logClockOffset).toEpochMilli(),
                 List.copyOf(incarnationStarts),
-                List.copyOf(rolloutStarts));
+                List.copyOf(rolloutStarts),
+                getCurrentTime().toEpochMilli());
     }
 
     @Override

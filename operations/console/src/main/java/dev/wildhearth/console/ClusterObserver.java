@@ -1,6 +1,7 @@
 package dev.wildhearth.console;
 
 import dev.wildhearth.cluster.edit.BanClient;
+import dev.wildhearth.cluster.lock.LockAdminClient;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.placement.PlacementClient;
@@ -74,7 +75,11 @@ final class ClusterObserver implements Closeable {
         contentNames = new SharedQuery<>(
                 CONTENT_MAX_AGE, () -> content.fetchNamesByType().get());
         players = new PlayerLayer(context);
-        moderation = new Moderation(new BanClient(context, placement), () -> UndoClients.open(context, world));
+        var lockService = new LockAdminClient(context);
+        moderation = new Moderation(
+                new BanClient(context, placement),
+                () -> lockService.fetchWorldMillis().join(),
+                () -> UndoClients.open(context, world));
         chunkHistory = new ChunkHistory(stores);
         leases = new LeaseLayer(context, placement);
         terrain = new CurrentTerrain(world, context.loop()::execute, reader::readResource);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +49,13 @@ final class Moderation {
     private static final int MAX_MINUTES = 50_000_000;
 
     private final BanClient bans;
+    private final LongSupplier worldMillisSource;
     private final Supplier<UndoClients> clientFactory;
     private @Nullable UndoClients clients;
 
-    Moderation(BanClient bans, Supplier<UndoClients> clientFactory) {
+    Moderation(BanClient bans, LongSupplier worldMillisSource, Supplier<UndoClients> clientFactory) {
         this.bans = bans;
+        this.worldMillisSource = worldMillisSource;
         this.clientFactory = clientFactory;
     }
 
@@ -62,11 +65,16 @@ final class Moderation {
                 .readResources(
                         List.of(ResourceId.ofPlayer(parsePlayerId(query))),
                         resource -> records.add((PlayerRecord) resource));
-        return summarizePlayer(records.getFirst());
+        return summarizePlayer(records.getFirst(), worldMillisSource);
     }
 
-    static PlayerSummary summarizePlayer(PlayerRecord player) {
-        Optional<Ban> ban = Ban.readFrom(player).filter(stored -> stored.isActiveAt(System.currentTimeMillis()));
+    static PlayerSummary summarizePlayer(PlayerRecord player, LongSupplier worldMillisSource) {
+        Optional<Ban> ban = Ban.readFrom(player).flatMap(stored -> {
+            long worldMillis = stored.hasDuration() ? worldMillisSource.getAsLong() : 0;
+            return stored.isActiveAt(worldMillis)
+                    ? Optional.of(stored.withExpectedEnd(System.currentTimeMillis(), worldMillis))
+                    : Optional.empty();
+        });
         return new PlayerSummary(
                 player.hasLoggedIn(),
                 Optional.ofNullable(player.findPendingTeleport())

@@ -3,6 +3,7 @@ package dev.wildhearth.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.console.map.PlayerLayer;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
@@ -15,6 +16,7 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What the console reports of stored players and audit records. */
@@ -27,7 +29,8 @@ class RecordSummaryTest {
         player.apply(new Mutation.SetCustomData(
                 Teleport.DATA_KEY, new Teleport(1, new BlockPosition(400, 2, 500)).encodeValue()));
 
-        assertThat(Moderation.summarizePlayer(player).savedPosition()).isEqualTo(new PlayerLayer.Player("7", 400, 500));
+        assertThat(Moderation.summarizePlayer(player, () -> 0).savedPosition())
+                .isEqualTo(new PlayerLayer.Player("7", 400, 500));
     }
 
     @Test
@@ -35,7 +38,25 @@ class RecordSummaryTest {
         player.apply(
                 createDelta(player.getId(), List.of(new Mutation.SetConnection(1, Ban.NO_CLIENT_ID)), new byte[0]));
 
-        assertThat(Moderation.summarizePlayer(player).hasRecord()).isFalse();
+        assertThat(Moderation.summarizePlayer(player, () -> 0).hasRecord()).isFalse();
+    }
+
+    @Test
+    void showsBanUntilItsWorldTime() {
+        player.apply(Ban.createMutation(Optional.of(new Ban(1, false, "theft", 5000))));
+
+        assertThat(Moderation.summarizePlayer(player, () -> 4999).banReason()).isEqualTo("theft");
+        assertThat(Moderation.summarizePlayer(player, () -> 5000).banEnd()).isNull();
+    }
+
+    @Test
+    void showsBanOfEarlierRelease() {
+        record ReleasedBan(long endUnixMillis, boolean suspendsMachines, String reason) {}
+        player.apply(new Mutation.SetCustomData(
+                Ban.KEY_PREFIX + "v1", Codecs.derive(ReleasedBan.class).encode(new ReleasedBan(5000, true, "theft"))));
+
+        assertThat(Moderation.summarizePlayer(player, () -> 4999).banReason()).isEqualTo("theft");
+        assertThat(Moderation.summarizePlayer(player, () -> 5000).banEnd()).isNull();
     }
 
     @Test

@@ -29,6 +29,9 @@ public final class Codecs {
     private static final ClassValue<Codec<?>> CODECS = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
+            if (type.isAnnotationPresent(EncodedBy.class)) {
+                return createCustomCodec(type.getAnnotation(EncodedBy.class).value());
+            }
             if (type.isEnum()) {
                 return createEnumCodec(List.of(type.getEnumConstants()));
             }
@@ -47,6 +50,14 @@ public final class Codecs {
     @SuppressWarnings("unchecked")
     public static <T> Codec<T> derive(Class<T> type) {
         return (Codec<T>) CODECS.get(type);
+    }
+
+    private static Codec<?> createCustomCodec(Class<? extends Codec<?>> codecType) {
+        try {
+            return codecType.getConstructor().newInstance();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalArgumentException("cannot create the codec: codecType=" + codecType, e);
+        }
     }
 
     /** Returns the codec of a list whose elements each take at least one byte. */

@@ -31,7 +31,7 @@ public interface Transaction {
      */
     void scheduleBlockUpdate(BlockPosition position, int delayTicks);
 
-    /** Returns the worker's tick. Ticks last 50 ms and count from the Unix epoch. */
+    /** Returns the world's tick. Ticks last 50 ms, and no wall clock affects them. They stop during a complete outage. */
     long getCurrentTick();
 
     /** Returns the blocks and items of all plug-ins. */
@@ -85,7 +85,7 @@ public interface Transaction {
     /** Returns an item whose id no other item has ever had, and declares it as created. */
     ItemStack createUniqueItem(int itemType);
 
-    /** Returns the worker's Unix time. It differs between workers and may step backward. */
+    /** Returns the worker's Unix time. It differs between workers and may step, so compare deadlines with {@link #getCurrentTick}. */
     long getWallClockMillis();
 
     /** Returns whether the coordinates are inside the world. Using a position outside it rejects the edit. */

@@ -15,6 +15,7 @@ import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.OfferTrade;
 import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.PlayerRecord;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -79,12 +80,14 @@ final class TradeRules {
                 .addAllOffered(copyKnownFields(action.getOfferedList()))
                 .addAllRequested(copyKnownFields(action.getRequestedList()))
                 .setExpirationUnixMillis(transaction.getWallClockMillis() + OFFER_LIFETIME.toMillis())
+                .setExpirationTick(
+                        transaction.getCurrentTick() + OFFER_LIFETIME.dividedBy(Machine.Schedule.TICK_DURATION))
                 .build();
         offers.setValue(KEY_PREFIX + senderId, offer.toByteArray());
         List<String> keys = offers.listKeys(KEY_PREFIX);
         if (keys.size() > MAX_OFFERS_PER_RECIPIENT) {
-            offers.removeValue(Collections.min(
-                    keys, Comparator.comparingLong(key -> readOffer(offers, key).getExpirationUnixMillis())));
+            offers.removeValue(
+                    Collections.min(keys, Comparator.comparingLong(key -> getExpirationTick(readOffer(offers, key)))));
         }
     }
 
@@ -92,8 +95,7 @@ final class TradeRules {
         CustomData offers = transaction.getPlayerData(transaction.getActor().playerId());
         String key = KEY_PREFIX + action.getSenderId();
         TradeOffer offer = readOffer(offers, key);
-        if (offer.getOfferId() != action.getOfferId()
-                || offer.getExpirationUnixMillis() < transaction.getWallClockMillis()) {
+        if (offer.getOfferId() != action.getOfferId() || getExpirationTick(offer) < transaction.getCurrentTick()) {
             throw new RejectionException("offer was replaced or has expired: offerId=" + action.getOfferId());
         }
         offers.removeValue(key);
@@ -102,6 +104,13 @@ final class TradeRules {
                 toItemStacks(offer.getOfferedList()),
                 transaction.getActorInventory(),
                 toItemStacks(offer.getRequestedList()));
+    }
+
+    /** An offer of release 0.3.0 or earlier has only a Unix time, from which an upgraded world's ticks continue. */
+    private static long getExpirationTick(TradeOffer offer) {
+        return offer.getExpirationTick() != 0
+                ? offer.getExpirationTick()
+                : offer.getExpirationUnixMillis() / Machine.Schedule.TICK_DURATION.toMillis();
     }
 
     private static void authorizeCancellation(CancelTrade action, Authorization authorization) {

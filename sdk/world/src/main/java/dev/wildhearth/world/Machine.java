@@ -11,7 +11,7 @@ import java.time.Duration;
 public record Machine(int ruleId, String label, Schedule schedule, byte[] configuration) {
     private static final int MAX_LABEL_LENGTH = 64;
 
-    /** A step is due in each tick where {@code tick % periodTicks == phaseTicks}. Ticks count from the Unix epoch. */
+    /** A step is due in each tick where {@code tick % periodTicks == phaseTicks}. */
     public record Schedule(int periodTicks, int phaseTicks) {
         public static final Duration TICK_DURATION = Duration.ofMillis(50);
 

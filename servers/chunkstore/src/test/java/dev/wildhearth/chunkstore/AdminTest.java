@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AdminTest {
@@ -107,8 +106,10 @@ class AdminTest {
 
     @Test
     void trimsAuditTrailBySizeAndAge() {
+        var editPositions = new ArrayList<Long>();
         for (int index = 0; index < 100; index++) {
-            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetCustomData("key", new byte[8192]));
+            editPositions.add(cluster.log.commitEdit(CHUNK_ID, new Mutation.SetCustomData("key", new byte[8192])));
+            store.node.getClock().stepWallClock(Duration.ofDays(index % 20 < 10 ? -9 : 18));
             cluster.simulation.runFor(Duration.ofMillis(100));
         }
         cluster.simulation.runFor(Duration.ofSeconds(2));
@@ -122,8 +123,9 @@ class AdminTest {
 
         assertThat(positions)
                 .hasSizeBetween(16, 32)
-                .isEqualTo(
-                        LongStream.rangeClosed(trimmedPosition + 1, 100).boxed().toList());
+                .isEqualTo(editPositions.stream()
+                        .filter(position -> position > trimmedPosition)
+                        .toList());
         // Two hours of monotonic time pass during the pause.
         store.node.pause();
         store.node.getClock().setRate(2 * 3600);

@@ -75,7 +75,8 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                                 state.getPartitions().getPosition(),
                                 wallClockMillis,
                                 state.getIncarnations().listStarts(),
-                                state.getRollouts().listStarts()))));
+                                state.getRollouts().listStarts(),
+                                state.getLockWitness().worldMillis()))));
             }
         }
     }

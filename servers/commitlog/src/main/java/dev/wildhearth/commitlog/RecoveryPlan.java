@@ -134,6 +134,7 @@ final class RecoveryPlan {
                 witnesses.stream()
                         .map(LockWitness::rollout)
                         .max(Comparator.comparingLong(LockWitness.Rollout::number))
-                        .orElseThrow());
+                        .orElseThrow(),
+                witnesses.stream().mapToLong(LockWitness::worldMillis).max().orElseThrow());
     }
 }

@@ -150,7 +150,7 @@ class LogStateMachineTest {
         state.apply(encodeBatch(1, Long.BYTES));
         long[] copyPositions = new long[LogCluster.WORLD.partitionCount()];
         Arrays.fill(copyPositions, INITIAL_COUNTER + 10);
-        var witness = new LockWitness(List.of(), 5, 0, 0, new LockWitness.Rollout(2, "second", "first"));
+        var witness = new LockWitness(List.of(), 5, 0, 0, new LockWitness.Rollout(2, "second", "first"), 0);
 
         applyCommand(
                 state,

@@ -12,13 +12,13 @@ final class TokenRenewal {
     private static final long GRACE_PERIOD_MILLIS = 60_000;
 
     private static final long LEAD_TIME_MILLIS = 30_000;
-    private static final long REQUEST_INTERVAL_MILLIS = 5000;
+    private static final long REQUEST_INTERVAL_NANOS = 5_000_000_000L;
 
     private final GatewayServices services;
     private final FrameSender sender;
     private final Consumer<RefusalException> onRefused;
     private PlayerIdentity identity;
-    private long nextRequestUnixMillis;
+    private long nextRequestNanos = Long.MIN_VALUE;
 
     /** Each request permits one verification, which bounds what a client can make the gateway compute. */
     private boolean isRequested;
@@ -44,16 +44,16 @@ final class TokenRenewal {
     }
 
     void checkExpiration() {
-        long nowMillis = services.loop().getWallClockMillis();
-        long remainingMillis = identity.expirationUnixMillis() - nowMillis;
+        long nowNanos = services.loop().getMonotonicNanos();
+        long remainingMillis = identity.expirationUnixMillis() - services.loop().getWallClockMillis();
         if (remainingMillis <= -GRACE_PERIOD_MILLIS) {
             // Every client reconnects after this code, with its latest token.
             onRefused.accept(RefusalException.createUnavailable("the token has expired"));
         } else if (remainingMillis <= LEAD_TIME_MILLIS
-                && nowMillis >= nextRequestUnixMillis
+                && nowNanos >= nextRequestNanos
                 && !isVerifying
                 && sender.getFeatures().contains(Feature.TOKEN_RENEWAL)) {
-            nextRequestUnixMillis = nowMillis + REQUEST_INTERVAL_MILLIS;
+            nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
             isRequested = true;
             sender.startReply().setNeedsToken(true);
         }

@@ -31,6 +31,8 @@ record AdminHandler(
                         summarizeSessions(context.state().sessions.getSessions())));
             case LockAdminProtocol.ListBusiestAreas list ->
                 respondAsLeader(term -> term.placement.getBusiestAreas(list.limit()));
+            case LockAdminProtocol.ReadWorldTime _ ->
+                respondAsLeader(term -> new LockAdminProtocol.WorldTime(term.worldClock.estimateMillis()));
             case LockAdminProtocol.ReadJournal read -> context.journal().readPage(read, connection::send);
         }
     }

@@ -11,6 +11,7 @@ final class LeadershipTerm {
     private static final Duration DEFERRED_SEND_INTERVAL = Duration.ofMillis(100);
 
     final PlacementService placement;
+    final WorldClockService worldClock;
     final SessionService sessions;
     final LeaseService leases;
 
@@ -23,15 +24,17 @@ final class LeadershipTerm {
         context.proposeCommand(
                 new LockCommand.StartIncarnation(context.node().random().nextLong()));
         placement = new PlacementService(context);
-        sessions = new SessionService(context, placement);
+        worldClock = new WorldClockService(context);
+        sessions = new SessionService(context, placement, worldClock);
         leases = new LeaseService(context, placement);
-        observers = List.of(placement, sessions, leases, context.metrics());
+        observers = List.of(placement, worldClock, sessions, leases, context.metrics());
         observers.forEach(context.state()::addObserver);
         EventLoop loop = context.node().loop();
         timers = List.of(
                 // A new world gets its regions before its first session.
                 loop.schedule(Duration.ZERO, placement::planPlacement),
                 loop.scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::removeExpiredState),
+                loop.scheduleRepeating(EXPIRY_CHECK_INTERVAL, worldClock::recordTimeIfDue),
                 loop.scheduleRepeating(DEFERRED_SEND_INTERVAL, leases::sendDeferredProgress),
                 loop.scheduleRepeating(PlacementPlanner.PLAN_INTERVAL, placement::planPlacement));
     }

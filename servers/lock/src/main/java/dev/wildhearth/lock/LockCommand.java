@@ -58,6 +58,10 @@ sealed interface LockCommand {
     @Tag(91)
     record RestoreWitness(LockWitness witness) implements LockCommand {}
 
+    /** Raises the time from which later leaders continue the world's clock. */
+    @Tag(110)
+    record RecordWorldTime(long worldMillis) implements LockCommand {}
+
     /** Tells later leaders how much of the session's term has elapsed. A renewal is answered only once this is 0 again. */
     @Tag(100)
     record RecordSilence(SessionId sessionId, long silenceNanos) implements LockCommand {}

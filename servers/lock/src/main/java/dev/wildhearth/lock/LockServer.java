@@ -43,9 +43,7 @@ public final class LockServer implements Server {
         placementEndpoint = new LeaderEndpoint<>(node, replica, PlacementProtocol.PROTOCOL);
         endpoints = List.of(sessionEndpoint, leaseEndpoint, placementEndpoint);
         node.network()
-                .listen(
-                        ProbeProtocol.PROTOCOL,
-                        connection -> new ProbeHandler(node.loop(), node.nodeId(), replica, connection));
+                .listen(ProbeProtocol.PROTOCOL, connection -> new ProbeHandler(node.nodeId(), replica, connection));
         node.network()
                 .listen(LockAdminProtocol.PROTOCOL, connection -> new AdminHandler(context, () -> term, connection));
 

@@ -81,6 +81,9 @@ final class LockState implements DecidingStateMachine {
     record HeaderWithHistory(HeaderWithRollout header, List<LockWitness.Incarnation> incarnations)
             implements SnapshotHeader {}
 
+    @Tag(110)
+    record HeaderWithWorldTime(HeaderWithHistory header, long worldMillis) implements SnapshotHeader {}
+
     // A lost history may have continued after its witness, so a restore skips this many values.
     private static final long SKIPPED_SESSION_COUNT = 1 << 10;
     private static final long SKIPPED_TOKEN_COUNT = 1L << 30;
@@ -105,6 +108,7 @@ final class LockState implements DecidingStateMachine {
     private final List<Session> notifiedSessions = new ArrayList<>();
 
     private PluginRollout rollout = PluginRollout.NONE;
+    private long worldMillis;
     private long proposedAtMillis;
     private long lastEventNumber;
 
@@ -123,13 +127,19 @@ final class LockState implements DecidingStateMachine {
         return rollout;
     }
 
+    /** Returns the last recorded world time, or 0. */
+    long getWorldMillis() {
+        return worldMillis;
+    }
+
     LockWitness createWitness() {
         return new LockWitness(
                 history.listLatest(),
                 sessions.getLastSessionId(),
                 leases.getLastToken(),
                 placement.getVersion(),
-                new LockWitness.Rollout(rollout.number(), rollout.version(), rollout.previousVersion()));
+                new LockWitness.Rollout(rollout.number(), rollout.version(), rollout.previousVersion()),
+                worldMillis);
     }
 
     void addObserver(Observer observer) {
@@ -183,6 +193,10 @@ final class LockState implements DecidingStateMachine {
                 restoreWitness(restore.witness());
                 previousToken = leases.getLastToken();
             }
+            case LockCommand.RecordWorldTime time -> {
+                worldMillis = Math.max(worldMillis, time.worldMillis());
+                verdict.add(worldMillis);
+            }
             case LockCommand.SweepLeases _ -> leases.sweepEndedRows();
             case LockCommand.ChangePlacement command -> changePlacement(command.change());
             case LockCommand.ChangeRegions command -> publishPlacement(placement.applyRegions(command.regions()));
@@ -208,8 +222,10 @@ final class LockState implements DecidingStateMachine {
                 sessions.toImage(),
                 leases.toImage(),
                 tableParts.stream().map(List::size).toList());
-        var fullHeader = new HeaderWithHistory(
-                new HeaderWithRollout(header, placement.getRegions(), rollout), history.toImage());
+        var fullHeader = new HeaderWithWorldTime(
+                new HeaderWithHistory(
+                        new HeaderWithRollout(header, placement.getRegions(), rollout), history.toImage()),
+                worldMillis);
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> HEADER_CODEC.encode(fullHeader));
         tableParts.forEach(parts::addAll);
@@ -223,14 +239,16 @@ final class LockState implements DecidingStateMachine {
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
         history.restoreImage(List.of());
+        worldMillis = 0;
         HeaderWithRollout fullHeader = switch (HEADER_CODEC.decode(parts.getFirst())) {
             case Header released -> new HeaderWithRollout(released, Regions.EMPTY, PluginRollout.NONE);
             case HeaderWithRegions earlier ->
                 new HeaderWithRollout(earlier.header(), earlier.regions(), PluginRollout.NONE);
             case HeaderWithRollout earlier -> earlier;
-            case HeaderWithHistory current -> {
-                history.restoreImage(current.incarnations());
-                yield current.header();
+            case HeaderWithHistory earlier -> restoreHistory(earlier);
+            case HeaderWithWorldTime current -> {
+                worldMillis = current.worldMillis();
+                yield restoreHistory(current.header());
             }
         };
         Header header = fullHeader.header();
@@ -251,6 +269,11 @@ final class LockState implements DecidingStateMachine {
         }
         leases.restoreImage(header.leases());
         placement.restoreVersion(header.placementVersion(), fullHeader.regions());
+    }
+
+    private HeaderWithRollout restoreHistory(HeaderWithHistory header) {
+        history.restoreImage(header.incarnations());
+        return header.header();
     }
 
     private List<LongTable> getTables() {
@@ -291,6 +314,7 @@ final class LockState implements DecidingStateMachine {
             sessions.skipIds(
                     Math.max(0, witness.lastSessionId() - sessions.getLastSessionId()) + SKIPPED_SESSION_COUNT);
             restoreRollout(witness.rollout());
+            worldMillis = Math.max(worldMillis, witness.worldMillis());
             placement.restoreVersion(
                     Math.max(placement.getVersion(), witness.placementVersion()) + SKIPPED_PLACEMENT_VERSION_COUNT,
                     placement.getRegions());

@@ -27,7 +27,7 @@ record ReplicaContext(
     void reportLostState(long placementVersion) {
         var lostIncarnation = new LockWitness.Incarnation(node.random().nextLong(), 0);
         proposeCommand(new LockCommand.RestoreWitness(
-                new LockWitness(List.of(lostIncarnation), 0, 0, placementVersion, LockWitness.Rollout.NONE)));
+                new LockWitness(List.of(lostIncarnation), 0, 0, placementVersion, LockWitness.Rollout.NONE, 0)));
     }
 
     long getMonotonicNanos() {

@@ -27,14 +27,16 @@ final class SessionService implements LockState.Observer {
     private final SessionTable sessions;
     private final SessionDeadlines deadlines;
     private final PlacementService placement;
+    private final WorldClockService worldClock;
     private final Set<Client> clients = new LinkedHashSet<>();
 
     /** The renewals that wait for the reset of their session's silence. */
     private final Map<SessionId, List<Runnable>> deferredRenewals = new HashMap<>();
 
-    SessionService(ReplicaContext context, PlacementService placement) {
+    SessionService(ReplicaContext context, PlacementService placement, WorldClockService worldClock) {
         this.context = context;
         this.placement = placement;
+        this.worldClock = worldClock;
         sessions = context.state().sessions;
         deadlines = new SessionDeadlines(
                 context.state(), context.settings().revocationTimeout(), context.getMonotonicNanos());
@@ -129,7 +131,8 @@ final class SessionService implements LockState.Observer {
                         ? new SessionProtocol.Opened(
                                 session.getId(),
                                 session.termMillis,
-                                context.state().createWitness())
+                                context.state().createWitness(),
+                                worldClock.getNanos())
                         : new SessionProtocol.Superseded(session.getId()));
     }
 
@@ -154,6 +157,11 @@ final class SessionService implements LockState.Observer {
             switch (request) {
                 case SessionProtocol.Open open -> {
                     processId = open.processId();
+                    if (open.worldNanos() > 0) {
+                        worldClock.adoptWorkerTime(open.worldNanos());
+                    } else {
+                        worldClock.startClock(open.wallClockMillis());
+                    }
                     open.formerProcessIds()
                             .forEach(formerId -> context.proposeCommand(
                                     new LockCommand.CloseSession(connection.getPeer(), formerId)));
@@ -167,7 +175,10 @@ final class SessionService implements LockState.Observer {
                                 placement.getInitialShare()));
                     }
                 }
-                case SessionProtocol.Renew renew -> renewSession(renew);
+                case SessionProtocol.Renew renew -> {
+                    worldClock.adoptWorkerTime(renew.worldNanos());
+                    renewSession(renew);
+                }
                 case SessionProtocol.RestoreWitness restore ->
                     context.proposeCommand(new LockCommand.RestoreWitness(restore.witness()));
                 case SessionProtocol.Close close -> {
@@ -208,7 +219,10 @@ final class SessionService implements LockState.Observer {
                     if (sessions.findSession(sessionId).isPresent()) {
                         context.journal().recordRenewal(sessionId, receivedAtMillis);
                         connection.send(new SessionProtocol.Renewed(
-                                sessionId, renew.sentAtNanos(), context.state().createWitness()));
+                                sessionId,
+                                renew.sentAtNanos(),
+                                context.state().createWitness(),
+                                worldClock.getNanos()));
                     }
                 });
             }

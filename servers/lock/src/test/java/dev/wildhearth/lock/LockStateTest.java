@@ -55,13 +55,30 @@ class LockStateTest {
         Codec<LockState.SnapshotHeader> codec = Codecs.derive(LockState.SnapshotHeader.class);
         parts.set(
                 0,
-                codec.encode(((LockState.HeaderWithHistory) codec.decode(parts.getFirst()))
+                codec.encode(((LockState.HeaderWithWorldTime) codec.decode(parts.getFirst()))
+                        .header()
                         .header()
                         .header()));
         copy.restoreSnapshot(parts);
 
         assertThat(copy.placement.getRegions()).isEqualTo(Regions.EMPTY);
         assertThat(copy.placement.getUpdatesAfter(0).getFirst().sessions()).contains(List.of(session.placement));
+    }
+
+    @Test
+    void snapshotKeepsHighestWorldTimeAndReleasedSnapshotHasNone() {
+        applyCommand(state, new LockCommand.RecordWorldTime(9));
+        applyCommand(state, new LockCommand.RecordWorldTime(8));
+        var parts = new ArrayList<>(encodeSnapshot(state));
+        var copy = new LockState(WorldSettings.DEFAULTS, (_, _, _) -> {});
+        copy.restoreSnapshot(parts);
+        assertThat(copy.getWorldMillis()).isEqualTo(9);
+
+        Codec<LockState.SnapshotHeader> codec = Codecs.derive(LockState.SnapshotHeader.class);
+        parts.set(0, codec.encode(((LockState.HeaderWithWorldTime) codec.decode(parts.getFirst())).header()));
+        copy.restoreSnapshot(parts);
+
+        assertThat(copy.getWorldMillis()).isZero();
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.lock.LockSession;
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.lock.WorldClock;
 import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.engine.Engine;
@@ -45,6 +46,7 @@ public final class Worker implements Server {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final WorkerContext worker;
+    private final WorldClock worldClock;
     private final TickClock clock;
     private final MachineScheduler machines;
     private final BlockUpdateScheduler blockUpdates;
@@ -63,31 +65,34 @@ public final class Worker implements Server {
             RuleSource ruleSource,
             WorkerClients clients) {
         var messages = new MessagePublisher(context);
+        LockSession lockSession = clients.lockSessionFactory().apply(new LockEvents());
+        worldClock = lockSession.getWorldClock();
         worker = new WorkerContext(
                 context.nodeId(),
                 context.loop(),
                 settings,
                 world,
                 new Engine(rules, world, settings.limits().quotas()),
-                clients.lockSessionFactory().apply(new LockEvents()),
+                lockSession,
                 clients.commitStreamFactory().apply(new CommitEvents()),
                 clients.resourceReader(),
                 clients.placement(),
                 messages,
-                new SuspendedOwners(context.loop(), clients.resourceReader()),
+                new SuspendedOwners(context.loop(), worldClock, clients.resourceReader()),
                 new UndoOperationWatch(context.loop(), clients.resourceReader(), context.metrics()),
                 new EditFailures(context.loop(), context.metrics(), this::replaceSession),
                 new WorkerMetrics(context.metrics()));
         rollout = new RolloutFollower(worker, ruleSource);
-        QueryService.startServing(context, worker, rollout::lacksRules, () -> rollout.mayHaveOutdatedRules(session));
-        clock = new TickClock(context.loop());
+        QueryService.startServing(
+                context,
+                worker,
+                () -> rollout.lacksRules() || !worldClock.isSet(),
+                () -> rollout.mayHaveOutdatedRules(session));
+        clock = new TickClock(context.loop(), worldClock);
         reportStorageReachability();
         blockUpdates = new BlockUpdateScheduler(worker, clock);
         machines = new MachineScheduler(worker, clock, clients.machineIndex(), blockUpdates);
-        clock.synchronizeClock(context, () -> {
-            lastReportTick = clock.getCurrentTick();
-            clock.startTicking(this::runTick);
-        });
+        clock.startTicking(this::runTick);
         context.loop().scheduleRepeating(USABILITY_REPORT_PERIOD, () -> reportUsability(messages.probeGateways()));
         worker.placement().addListener(() -> rollout.followRollout(session));
         context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
@@ -188,6 +193,9 @@ public final class Worker implements Server {
         reportStorageReachability();
         replaceExhaustedSession();
         worker.lockSession().renewIfDue();
+        if (!worldClock.isSet()) {
+            return;
+        }
         machines.startDueSteps(tick, session != null && worker.lockSession().isValid() ? session.stepContext : null);
         if (session == null) {
             return;
@@ -217,8 +225,7 @@ public final class Worker implements Server {
     /** A worker that cannot commit, read or run rules must not keep areas and leases from workers that can. */
     private void reportStorageReachability() {
         StoreReachability stores = worker.resourceReader().getReachability();
-        boolean canEdit = clock.isSynchronized()
-                && !rollout.lacksRules()
+        boolean canEdit = !rollout.lacksRules()
                 && worker.commitStream().isConnected()
                 && worker.resourceReader().isConnected();
         worker.lockSession()
@@ -259,6 +266,7 @@ public final class Worker implements Server {
         @Override
         public void onSessionOpened(SessionId sessionId) {
             if (!isClosed) {
+                lastReportTick = clock.getCurrentTick();
                 worker.commitStream().startSession(sessionId);
                 worker.undoOperation().discardCopy();
                 session = new WorkerSession(worker, blockUpdates, rollout, sessionId);

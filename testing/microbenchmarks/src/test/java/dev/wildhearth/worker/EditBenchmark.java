@@ -109,7 +109,7 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 cluster,
                 (source, commitPosition, messages) -> {},
-                new SuspendedOwners(loop, cluster),
+                new SuspendedOwners(loop, cluster.getWorldClock(), cluster),
                 new UndoOperationWatch(loop, cluster, new PrometheusMetrics()),
                 new EditFailures(loop, new PrometheusMetrics(), () -> {
                     throw new IllegalStateException("an edit has failed");
@@ -117,7 +117,7 @@ public class EditBenchmark extends Microbenchmark {
                 metrics);
         return new WorkerSession(
                 worker,
-                new BlockUpdateScheduler(worker, new TickClock(loop)),
+                new BlockUpdateScheduler(worker, new TickClock(loop, cluster.getWorldClock())),
                 new RolloutFollower(worker, _ -> Optional.empty()),
                 new SessionId(1));
     }

@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockSession;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.lock.WorldClock;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.cluster.placement.PlacementView;
@@ -32,12 +33,19 @@ final class LocalCluster implements LockSession, CommitStream, ResourceReader, P
     private final TerrainGenerator generator = new TerrainGenerator(WorldSettings.DEFAULTS);
     private final EventLoop loop;
     private final Supplier<WorkerSession> session;
+    private final WorldClock worldClock;
     private long lastProbeNumber;
     private long position;
 
     LocalCluster(EventLoop loop, Supplier<WorkerSession> session) {
         this.loop = loop;
         this.session = session;
+        worldClock = new WorldClock(loop);
+    }
+
+    @Override
+    public WorldClock getWorldClock() {
+        return worldClock;
     }
 
     @Override

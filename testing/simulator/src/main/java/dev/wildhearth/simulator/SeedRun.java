@@ -5,15 +5,18 @@ import dev.wildhearth.checker.Invariant;
 import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.cluster.store.ComparisonProgress;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.RunEvidence;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.cluster.Trace;
 import dev.wildhearth.simulator.fault.FaultSchedule;
+import dev.wildhearth.simulator.fault.RowDamage;
 import dev.wildhearth.simulator.workload.Workload;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -109,6 +112,7 @@ public final class SeedRun {
         workload.recordFinalViews();
         cluster.waitUntilReplicated();
         checkCopies(faults.hasDamagedRows());
+        checkAuditRetention();
         checkVerdict(evidence.verifyRun(), faults.getUndecidableInvariants());
     }
 
@@ -141,6 +145,21 @@ public final class SeedRun {
                 || (differenceCount > 0 && !hasDamagedRows)) {
             throw new AssertionError(
                     "copies differ: differenceCount=%d progress=%s".formatted(differenceCount, progress));
+        }
+    }
+
+    /** A run reaches neither limit of the audit trail. The checker would accept a trimmed one, and only check less. */
+    private void checkAuditRetention() {
+        for (ClusterNode store : cluster.getNodes(Role.CHUNKSTORE)) {
+            var rows = new RowDamage(store, cluster.getSettings().world());
+            for (int partition : rows.listPartitions()) {
+                long trimmedPosition = rows.readTrimmedPosition(partition);
+                if (trimmedPosition > 0) {
+                    throw new AssertionError(
+                            "a store has deleted audit records: store=%s partition=%d trimmedPosition=%d"
+                                    .formatted(store, partition, trimmedPosition));
+                }
+            }
         }
     }
 

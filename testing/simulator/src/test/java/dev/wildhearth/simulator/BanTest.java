@@ -12,6 +12,7 @@ import dev.wildhearth.game.Materials;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.world.Ban;
@@ -23,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BanTest {
     private static final long GRIEFER_ID = 2;
@@ -123,6 +126,53 @@ class BanTest {
 
         assertThat(setBan(new Ban(Ban.PERMANENT, true, ""))).isTrue();
         assertThat(setBan(null)).isTrue();
+    }
+
+    @Test
+    void clocksThatAreAheadNeitherEndNorReplaceBan() {
+        setBan(new Ban(admin.loop().getWallClockMillis() + 60_000, true, "theft"));
+        cluster.stepWallClocks(Duration.ofDays(90));
+        cluster.restartAfterPowerLoss();
+
+        assertThat(setBan(Ban.createKick("must not replace the ban"))).isTrue();
+        cluster.waitUntil(startGriefer(0)::isClosed);
+
+        assertThat(disconnects).extracting(Disconnect::getMessage).containsExactly("theft");
+        assertThat(setBan(null)).isTrue();
+        cluster.stepWallClocks(Duration.ofDays(-90));
+        logInGriefer();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-90, 90})
+    void banLastsItsDurationWhateverTheClocks(int stepDays) {
+        cluster.stepWallClocks(Duration.ofDays(stepDays));
+        setBan(new Ban(admin.loop().getWallClockMillis() + 20_000, false, "theft"));
+
+        cluster.runMillis(18_000);
+        cluster.waitUntil(startGriefer(0)::isClosed);
+        cluster.runMillis(2000);
+
+        logInGriefer();
+    }
+
+    @Test
+    void outageDelaysEndOfBan() {
+        setBan(new Ban(admin.loop().getWallClockMillis() + 60_000, false, "theft"));
+        cluster.servers.getNodes().forEach(ClusterNode::losePower);
+        cluster.runMillis(120_000);
+        cluster.restartAfterPowerLoss();
+
+        cluster.waitUntil(startGriefer(0)::isClosed);
+        long remainingMillis =
+                disconnects.getFirst().getBanEndUnixMillis() - admin.loop().getWallClockMillis();
+        assertThat(remainingMillis).isBetween(40_000L, 60_000L);
+        cluster.runMillis(remainingMillis);
+        assertThat(setBan(new Ban(admin.loop().getWallClockMillis() + 5000, false, "spam")))
+                .isFalse();
+        cluster.runMillis(5100);
+
+        logInGriefer();
     }
 
     private boolean setBan(@Nullable Ban ban) {

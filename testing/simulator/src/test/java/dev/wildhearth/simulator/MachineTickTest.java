@@ -3,10 +3,16 @@ package dev.wildhearth.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.MachineTransaction;
+import dev.wildhearth.cluster.lock.LockSession;
+import dev.wildhearth.cluster.lock.WorldClock;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.worker.WorkerClients;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +28,13 @@ class MachineTickTest {
     private static final BlockPosition POSITION = new BlockPosition(40, 220, 40);
 
     private final List<Long> repeatedTicks = new ArrayList<>();
-    private final TestCluster cluster =
-            PluginAssembly.startCluster(SimulationSettings.DEFAULTS.withWorkerCount(1), registry -> {
+
+    /** Added to the world time of the next worker process. */
+    private Duration clockError = Duration.ZERO;
+
+    private final TestCluster cluster = new TestCluster(
+            SimulationSettings.DEFAULTS.withWorkerCount(1),
+            (context, world) -> new ShiftedClockAssembly(context, world, registry -> {
                 registry.addAction(ACTION_ID, PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> {
                     transaction.createRecord("test/ticks");
                     transaction.setMachine(
@@ -34,7 +45,7 @@ class MachineTickTest {
                 registry.addMachine(
                         MACHINE_ID,
                         PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> recordTick(transaction)));
-            });
+            }));
 
     @BeforeEach
     void installMachine() {
@@ -78,10 +89,40 @@ class MachineTickTest {
 
     /** Returns once the new process has saved some steps. */
     private void restartWorker(Duration clockStep) {
-        ClockSteps.restartWorker(cluster, clockStep);
+        clockError = clockError.plus(clockStep);
+        cluster.getWorker(0).crashProcess();
+        cluster.getWorker(0).ensureRunning();
         LongSupplier stepCount = () -> cluster.servers.sumMetric("machine_steps_total", "outcome", "saved");
         long initialCount = stepCount.getAsLong();
         cluster.waitUntil(() -> stepCount.getAsLong() > initialCount + 5);
+    }
+
+    /** Gives a worker a wrong world time, as the wall clocks could in earlier releases, whose ticks are still stored. */
+    private final class ShiftedClockAssembly extends PluginAssembly {
+        private final NodeContext node;
+
+        ShiftedClockAssembly(NodeContext node, WorldSettings world, GamePlugin plugin) {
+            super(node, world, plugin);
+            this.node = node;
+        }
+
+        @Override
+        protected WorkerClients createWorkerClients() {
+            WorkerClients clients = super.createWorkerClients();
+            var shiftedClock = new WorldClock(node.loop());
+            shiftedClock.advanceTo(
+                    clockError.plusMillis(node.loop().getWallClockMillis()).toNanos());
+            return new WorkerClients(
+                    listener -> Proxies.replaceMethod(
+                            LockSession.class,
+                            clients.lockSessionFactory().apply(listener),
+                            "getWorldClock",
+                            _ -> shiftedClock),
+                    clients.commitStreamFactory(),
+                    clients.resourceReader(),
+                    clients.machineIndex(),
+                    clients.placement());
+        }
     }
 
     private void recordTick(MachineTransaction transaction) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Gives every worker one plug-in besides the built-in rules. */
-final class PluginAssembly extends ServerAssembly {
+class PluginAssembly extends ServerAssembly {
     private final GamePlugin plugin;
 
     PluginAssembly(NodeContext context, WorldSettings world, GamePlugin plugin) {

@@ -272,6 +272,11 @@ final class TestCluster implements AutoCloseable {
         return itemCount;
     }
 
+    /** Steps the wall clocks of all servers. */
+    void stepWallClocks(Duration step) {
+        servers.getNodes().forEach(node -> node.getMachine().getClock().stepWallClock(step));
+    }
+
     void restartAfterPowerLoss() {
         servers.getNodes().forEach(ClusterNode::losePower);
         servers.getNodes().forEach(ClusterNode::ensureRunning);

@@ -2,6 +2,8 @@ package dev.wildhearth.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A step of the stores' wall clocks deletes no audit record. */
+/** A step of the wall clocks deletes no audit record, and changes no trade offer's lifetime. */
 class WallClockStepTest {
     private static final long GRIEFER_ID = 2;
 
@@ -54,6 +56,23 @@ class WallClockStepTest {
         }
 
         assertUndoRestoresTown();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 1, true", "-90, 301, false"})
+    void tradeOfferLastsFiveMinutes(int stepDays, int delaySeconds, boolean isAccepted) {
+        PlayerClient recipient = cluster.logIn(1);
+        List<Items> stone = List.of(TestCluster.createStone(1));
+        cluster.saveEdit(griefer, Actions.grantItemsToPlayer(GRIEFER_ID, stone, 0, 0));
+        long offerId = cluster.runEdit(griefer, Actions.offerTrade(1, stone, List.of()))
+                .sequenceNumber();
+
+        cluster.stepWallClocks(Duration.ofDays(stepDays));
+        cluster.runMillis(1000L * delaySeconds);
+
+        assertThat(cluster.runEdit(recipient, Actions.acceptTrade(GRIEFER_ID, offerId))
+                        .isSaved())
+                .isEqualTo(isAccepted);
     }
 
     private void installChest(Position position) {

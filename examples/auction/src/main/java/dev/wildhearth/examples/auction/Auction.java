@@ -1,16 +1,19 @@
 package dev.wildhearth.examples.auction;
 
 import dev.wildhearth.api.NamedRecord;
+import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /**
  * An open auction. Each has a record of its own, so bids on different auctions do not wait for each other.
  *
+ * @param endMillis a {@linkplain #getWorldMillis world time} in the record, and a Unix time in the reply of {@link ListAuctions}
  * @param price the highest bid or, while {@code bidderId} is 0, the minimum
  */
-public record Auction(long id, long sellerId, ItemStack lot, long endUnixMillis, long bidderId, int price) {
+public record Auction(long id, long sellerId, ItemStack lot, long endMillis, long bidderId, int price) {
     public static final int SIZE_BYTES = 52;
 
     /** The record that lists the open auctions, in the order of their ends. */
@@ -33,6 +36,11 @@ public record Auction(long id, long sellerId, ItemStack lot, long endUnixMillis,
                 buffer.getInt());
     }
 
+    /** Deadlines use the tick, because a step of the wall clock would settle every auction at once. */
+    static long getWorldMillis(Transaction transaction) {
+        return transaction.getCurrentTick() * Machine.Schedule.TICK_DURATION.toMillis();
+    }
+
     static String getRecordName(long auctionId) {
         return "auction/" + auctionId;
     }
@@ -41,17 +49,22 @@ public record Auction(long id, long sellerId, ItemStack lot, long endUnixMillis,
         return readFrom(ByteBuffer.wrap(auctionRecord.getData().getValue(STATE_KEY)));
     }
 
-    /** Returns a key that precedes those of all auctions that end at {@code unixMillis} or later. */
-    static String getFirstIndexKey(long unixMillis) {
-        return INDEX_KEY_PREFIX + HexFormat.of().toHexDigits(unixMillis) + "/";
+    /** Returns a key that precedes those of all auctions that end at {@code worldMillis} or later. */
+    static String getFirstIndexKey(long worldMillis) {
+        return INDEX_KEY_PREFIX + HexFormat.of().toHexDigits(worldMillis) + "/";
     }
 
     static long parseId(String indexKey) {
         return Long.parseLong(indexKey.substring(indexKey.lastIndexOf('/') + 1));
     }
 
+    Auction withUnixEnd(Transaction transaction) {
+        long endUnixMillis = endMillis - getWorldMillis(transaction) + transaction.getWallClockMillis();
+        return new Auction(id, sellerId, lot, endUnixMillis, bidderId, price);
+    }
+
     String getIndexKey() {
-        return getFirstIndexKey(endUnixMillis) + id;
+        return getFirstIndexKey(endMillis) + id;
     }
 
     /** Returns the prefix of the index keys that count the seller's open auctions. */
@@ -78,7 +91,7 @@ public record Auction(long id, long sellerId, ItemStack lot, long endUnixMillis,
                 .putInt(lot.type())
                 .putInt(lot.count())
                 .putLong(lot.uniqueId())
-                .putLong(endUnixMillis)
+                .putLong(endMillis)
                 .putLong(bidderId)
                 .putInt(price)
                 .array();

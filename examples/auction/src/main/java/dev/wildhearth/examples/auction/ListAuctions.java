@@ -26,6 +26,7 @@ final class ListAuctions implements Rule<Integer, QueryTransaction> {
         var reply = new ByteArrayOutputStream();
         for (String key : keys.stream().skip(startIndex).limit(PAGE_SIZE).toList()) {
             reply.writeBytes(Auction.loadFrom(transaction.getRecord(Auction.getRecordName(Auction.parseId(key))))
+                    .withUnixEnd(transaction)
                     .toBytes());
         }
         transaction.setReply(reply.toByteArray());

@@ -56,7 +56,7 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
                 computeAuctionId(transaction),
                 transaction.getActor().playerId(),
                 inventory.getSlot(offer.slotIndex()),
-                transaction.getWallClockMillis() + 1000L * offer.durationSeconds(),
+                Auction.getWorldMillis(transaction) + 1000L * offer.durationSeconds(),
                 0,
                 offer.minPrice());
         if (index.listKeys(auction.getSellerKeyPrefix()).size() >= MAX_OPEN_AUCTION_COUNT) {

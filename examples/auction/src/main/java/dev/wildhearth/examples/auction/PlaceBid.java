@@ -30,7 +30,7 @@ final class PlaceBid implements Rule<PlaceBid.Bid, ActionTransaction> {
     public void apply(Bid bid, ActionTransaction transaction) {
         NamedRecord auctionRecord = transaction.getRecord(Auction.getRecordName(bid.auctionId()));
         Auction previous = Auction.loadFrom(auctionRecord);
-        if (transaction.getWallClockMillis() >= previous.endUnixMillis()) {
+        if (Auction.getWorldMillis(transaction) >= previous.endMillis()) {
             throw new RejectionException("auction has ended: auctionId=" + bid.auctionId());
         }
         long minPrice = previous.price() + (previous.bidderId() == 0 ? 0L : 1L);
@@ -41,7 +41,7 @@ final class PlaceBid implements Rule<PlaceBid.Bid, ActionTransaction> {
                 previous.id(),
                 previous.sellerId(),
                 previous.lot(),
-                previous.endUnixMillis(),
+                previous.endMillis(),
                 transaction.getActor().playerId(),
                 bid.price());
         Inventory escrow = auctionRecord.getContainer(Auction.ESCROW);

@@ -85,7 +85,7 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
     @Override
     public void apply(byte[] payload, MachineTransaction transaction) {
         CustomData index = transaction.getRecord(Auction.INDEX_NAME).getData();
-        String firstOpenKey = Auction.getFirstIndexKey(transaction.getWallClockMillis() + 1);
+        String firstOpenKey = Auction.getFirstIndexKey(Auction.getWorldMillis(transaction) + 1);
         List<String> dueKeys = index.listKeys(Auction.INDEX_KEY_PREFIX).stream()
                 .takeWhile(key -> key.compareTo(firstOpenKey) < 0)
                 .toList();
@@ -100,7 +100,7 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
      * seller. While one is overdue, every second step therefore selects a random range of up to 1, 4 or 16.
      */
     private static List<String> selectKeys(List<String> dueKeys, MachineTransaction transaction) {
-        String firstRecentKey = Auction.getFirstIndexKey(transaction.getWallClockMillis() - OVERDUE_MILLIS);
+        String firstRecentKey = Auction.getFirstIndexKey(Auction.getWorldMillis(transaction) - OVERDUE_MILLIS);
         if (dueKeys.isEmpty()
                 || dueKeys.getFirst().compareTo(firstRecentKey) >= 0
                 || transaction.getTick() / PERIOD_TICKS % 2 == 0) {
@@ -134,7 +134,7 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
         }
         if (!isSold) {
             auction = new Auction(
-                    auction.id(), auction.sellerId(), auction.lot(), auction.endUnixMillis(), 0, auction.price());
+                    auction.id(), auction.sellerId(), auction.lot(), auction.endMillis(), 0, auction.price());
         } else {
             transaction.sendMessage(
                     Audience.ofPlayer(auction.bidderId()), AuctionPlugin.ENDED_TOPIC, auction.toBytes());

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +29,9 @@ public final class PluginStore {
     static final String VERSION_ROOT_NAME = "plugin-versions";
 
     private static final int RETAINED_VERSION_COUNT = 16;
+
+    /** The coarsest resolution of a file system's times. */
+    private static final long USE_STEP_MILLIS = 2000;
 
     private final NodeContext context;
     private final Path versionRoot;
@@ -142,10 +144,19 @@ public final class PluginStore {
 
     /** Marks {@code versions} as used, and deletes those that were used longest ago. For the thread of {@link #obtainVersion}. */
     public void retainVersions(List<String> versions) throws IOException {
+        retainVersions(versionRoot, versions);
+    }
+
+    /** The directories' modification times serve as a counter of uses, so the wall clock cannot make a used version the oldest. */
+    static void retainVersions(Path versionRoot, List<String> versions) throws IOException {
+        long lastUseMillis = DurableFiles.listDirectory(versionRoot).stream()
+                .mapToLong(directory -> directory.toFile().lastModified())
+                .max()
+                .orElse(0);
         for (String version : versions) {
             Path stored = resolveVersion(versionRoot, version);
             if (Files.exists(stored)) {
-                Files.setLastModifiedTime(stored, FileTime.from(Instant.now()));
+                Files.setLastModifiedTime(stored, FileTime.fromMillis(lastUseMillis + USE_STEP_MILLIS));
             }
         }
         DurableFiles.listDirectory(versionRoot).stream()

@@ -46,6 +46,10 @@ public final class BanClient {
         final CompletableFuture<Boolean> result = new CompletableFuture<>();
         private final ResourceId player;
         private final Optional<Ban> ban;
+
+        /** The worker takes only the duration from this host's clock. */
+        private long startUnixMillis;
+
         private @Nullable Connection<EditProtocol.Requests> connection;
         private EventLoop.Timer retryTimer = () -> {};
         private long deadlineNanos;
@@ -57,6 +61,7 @@ public final class BanClient {
         }
 
         void start() {
+            startUnixMillis = context.loop().getWallClockMillis();
             deadlineNanos = context.loop().getMonotonicNanos() + TIMEOUT.toNanos();
             connectToWorker();
         }
@@ -92,8 +97,8 @@ public final class BanClient {
 
         private void sendRequest(long expectedEpoch) {
             requireNonNull(connection)
-                    .send(new EditProtocol.Requests(
-                            List.of(new PlayerRequest.SetBan(++requestId, player.getPlayerId(), expectedEpoch, ban))));
+                    .send(new EditProtocol.Requests(List.of(new PlayerRequest.SetBan(
+                            ++requestId, player.getPlayerId(), expectedEpoch, ban, startUnixMillis))));
             scheduleRetry(REPLY_TIMEOUT);
         }
 

@@ -12,7 +12,7 @@ import java.util.Set;
  */
 public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL = new Protocol<>(
-            "edit", 13, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
+            "edit", 14, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {

@@ -82,7 +82,10 @@ public sealed interface PlayerRequest {
     /**
      * An administrator's ban or kick, which raises the epoch like a login, or the lifting of a ban if {@code ban} is empty.
      * The comparison with {@code expectedEpoch} stops a delayed copy from reversing a later request.
+     *
+     * @param startUnixMillis the sender's time at the start of the ban, which gives its duration
      */
     @Tag(70)
-    record SetBan(long requestId, long playerId, long expectedEpoch, Optional<Ban> ban) implements PlayerRequest {}
+    record SetBan(long requestId, long playerId, long expectedEpoch, Optional<Ban> ban, long startUnixMillis)
+            implements PlayerRequest {}
 }

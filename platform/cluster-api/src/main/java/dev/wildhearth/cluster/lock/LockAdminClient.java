@@ -62,6 +62,11 @@ public final class LockAdminClient {
         return queryLeader(new LockAdminProtocol.ListBusiestAreas(limit)).thenApply(BusiestAreas.class::cast);
     }
 
+    public CompletableFuture<Long> fetchWorldMillis() {
+        return queryLeader(new LockAdminProtocol.ReadWorldTime())
+                .thenApply(response -> ((LockAdminProtocol.WorldTime) response).worldMillis());
+    }
+
     /** Passes every retained entry of the lease journal of {@code replica} to {@code consumer}, on the event loop. */
     public CompletableFuture<@Nullable Void> readJournal(NodeId replica, Consumer<LeaseJournalEntry> consumer) {
         CompletableFuture<@Nullable Void> result = new CompletableFuture<>();

@@ -13,7 +13,7 @@ import java.util.Optional;
 /** Read-only queries of the lock service. Each request has one response. */
 public final class LockAdminProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("lock-admin", 1, Request.class, Response.class, Role.ADMIN);
+            Protocol.of("lock-admin", 2, Request.class, Response.class, Role.ADMIN);
     public static final int MAX_AREA_LIMIT = 10_000;
     public static final int MAX_INSPECTED_LEASES = 2048;
 
@@ -64,6 +64,10 @@ public final class LockAdminProtocol {
         }
     }
 
+    /** Asks for the {@link WorldTime}. */
+    @Tag(6)
+    public record ReadWorldTime() implements Request {}
+
     /** A message from a replica. */
     public sealed interface Response {}
 
@@ -90,6 +94,10 @@ public final class LockAdminProtocol {
     /** One entry for each resource of an {@link InspectLeases}, in its order. */
     @Tag(6)
     public record LeaseList(List<LeaseDetails> leases) implements Response {}
+
+    /** A reading of the leader's {@link WorldClock}. */
+    @Tag(7)
+    public record WorldTime(long worldMillis) implements Response {}
 
     /** The session that holds a lease, and the lease's token. */
     public record Holder(SessionSummary session, FencingToken token) {}

@@ -34,6 +34,7 @@ public final class LockClient implements LockSession {
     private final LeaderConnection<LeaseProtocol.Request, LeaderMessage<LeaseProtocol.Response>> leaseConnection;
     private final MajorityProber prober;
     private final Pacer requestPacer;
+    private final WorldClock worldClock;
 
     /** Present while a session is open. */
     private Optional<LeaseStream> stream = Optional.empty();
@@ -66,6 +67,7 @@ public final class LockClient implements LockSession {
         this.context = context;
         this.listener = listener;
         processId = context.random().nextLong();
+        worldClock = new WorldClock(context.loop());
         prober = new MajorityProber(context, listener::onProbeConfirmed);
         requestPacer = new Pacer(
                         context.loop(),
@@ -125,6 +127,11 @@ public final class LockClient implements LockSession {
     @Override
     public boolean isValid() {
         return context.loop().getMonotonicNanos() < validUntilNanos;
+    }
+
+    @Override
+    public WorldClock getWorldClock() {
+        return worldClock;
     }
 
     @Override
@@ -200,11 +207,22 @@ public final class LockClient implements LockSession {
             nextRequestNanos = nowNanos + termNanos / RENEWALS_PER_TERM;
             isRenewalUnanswered = true;
             sessionConnection.send(new SessionProtocol.Renew(
-                    processId, stream.get().getSessionId(), nowNanos, isDraining, unreachablePartitionCount));
+                    processId,
+                    stream.get().getSessionId(),
+                    nowNanos,
+                    isDraining,
+                    unreachablePartitionCount,
+                    worldClock.getNanos()));
         } else if (unreachablePartitionCount < ALL_PARTITIONS) {
             nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
             sessionConnection.send(new SessionProtocol.Open(
-                    processId, List.copyOf(formerProcessIds), isFirstSession, isDraining, unreachablePartitionCount));
+                    processId,
+                    List.copyOf(formerProcessIds),
+                    isFirstSession,
+                    isDraining,
+                    unreachablePartitionCount,
+                    worldClock.isSet() ? worldClock.getNanos() : 0,
+                    context.loop().getWallClockMillis()));
         }
     }
 
@@ -260,6 +278,7 @@ public final class LockClient implements LockSession {
             return;
         }
         lastSessionId = opened.sessionId().value();
+        worldClock.advanceTo(opened.worldNanos());
         isFirstSession = false;
         formerProcessIds.clear();
         isSuperseded = false;
@@ -277,6 +296,7 @@ public final class LockClient implements LockSession {
             if (!checkWitness(renewed.witness())) {
                 return;
             }
+            worldClock.advanceTo(renewed.worldNanos());
             prober.recordRenewal(isValid());
             validUntilNanos = Math.max(validUntilNanos, renewed.sentAtNanos() + termNanos * VALID_TERM_PERCENT / 100);
             listener.onSessionRenewed();

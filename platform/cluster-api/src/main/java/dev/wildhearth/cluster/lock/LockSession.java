@@ -64,6 +64,9 @@ public interface LockSession {
     /** Returns whether a session is open and its local deadline has not passed. */
     boolean isValid();
 
+    /** Returns this process's clock, which is set before the first session opens. */
+    WorldClock getWorldClock();
+
     /** Returns the result of the latest {@link #sendProbe}, or 0. */
     long getLastProbeNumber();
 

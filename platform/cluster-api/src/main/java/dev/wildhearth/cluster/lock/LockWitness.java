@@ -1,16 +1,24 @@
 package dev.wildhearth.cluster.lock;
 
+import dev.wildhearth.codec.EncodedBy;
 import java.util.List;
 
 /**
  * A committed state of the lock service, with the values that must not decrease when most of its disks are rolled back.
  *
  * @param incarnations the end of the history that leads to this state, oldest first
+ * @param worldMillis the last recorded {@linkplain WorldClock world time}, or 0
  */
+@EncodedBy(LockWitnessCodec.class)
 public record LockWitness(
-        List<Incarnation> incarnations, long lastSessionId, long lastToken, long placementVersion, Rollout rollout) {
+        List<Incarnation> incarnations,
+        long lastSessionId,
+        long lastToken,
+        long placementVersion,
+        Rollout rollout,
+        long worldMillis) {
     /** Every history includes this witness. */
-    public static final LockWitness NONE = new LockWitness(List.of(), 0, 0, 0, Rollout.NONE);
+    public static final LockWitness NONE = new LockWitness(List.of(), 0, 0, 0, Rollout.NONE, 0);
 
     /** The first {@code commandCount} commands of one leader, which has drawn {@code id} at random. */
     public record Incarnation(long id, long commandCount) {}

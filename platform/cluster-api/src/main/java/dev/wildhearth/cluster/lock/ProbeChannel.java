@@ -19,7 +19,7 @@ final class ProbeChannel implements ConnectionHandler<ProbeProtocol.Answer> {
     private final NodeId replica;
     private final Consumer<List<NodeId>> onAnswer;
     private @Nullable Connection<ProbeProtocol.Probe> connection;
-    private ProbeProtocol.Answer lastAnswer = new ProbeProtocol.Answer(0, List.of(), 0);
+    private ProbeProtocol.Answer lastAnswer = new ProbeProtocol.Answer(0, List.of());
     private long sentNumber;
     private long nextResendNanos;
     private long nextConnectNanos;

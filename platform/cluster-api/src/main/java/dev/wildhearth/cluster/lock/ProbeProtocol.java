@@ -9,7 +9,7 @@ import java.util.List;
 /** Shows that a worker can reach a majority of lock replicas. Every member answers, unless it is recovering. */
 public final class ProbeProtocol {
     public static final Protocol<Probe, Answer> PROTOCOL =
-            Protocol.of("lock-probe", 1, Probe.class, Answer.class, Role.WORKER);
+            Protocol.of("lock-probe", 2, Probe.class, Answer.class, Role.WORKER);
 
     private ProbeProtocol() {}
 
@@ -17,5 +17,5 @@ public final class ProbeProtocol {
     public record Probe(long number) implements Idempotent {}
 
     /** {@code members} is the latest committed configuration that the replica knows. */
-    public record Answer(long number, List<NodeId> members, long wallClockMillis) implements Idempotent {}
+    public record Answer(long number, List<NodeId> members) implements Idempotent {}
 }

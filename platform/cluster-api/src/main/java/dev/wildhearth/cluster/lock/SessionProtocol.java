@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class SessionProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-session", 4, Request.class, Response.class, Role.WORKER);
+            LeaderMessage.createProtocol("lock-session", 5, Request.class, Response.class, Role.WORKER);
 
     private SessionProtocol() {}
 
@@ -23,6 +23,8 @@ public final class SessionProtocol {
      * Asks for the process's session. Only a process that never had a session replaces another process's.
      *
      * @param formerProcessIds earlier ids of the same process, whose sessions end first
+     * @param worldNanos the worker's {@link WorldClock}, or 0 if it is not set
+     * @param wallClockMillis used only if the world has no time yet
      */
     @Tag(1)
     public record Open(
@@ -30,13 +32,20 @@ public final class SessionProtocol {
             List<Long> formerProcessIds,
             boolean isFirstSession,
             boolean isDraining,
-            int unreachablePartitionCount)
+            int unreachablePartitionCount,
+            long worldNanos,
+            long wallClockMillis)
             implements Request {}
 
-    /** {@code sentAtNanos} is a reading of the worker's clock, which the leader only echoes. */
+    /** {@code sentAtNanos} is a reading of the worker's monotonic clock, which the leader only echoes. */
     @Tag(2)
     public record Renew(
-            long processId, SessionId sessionId, long sentAtNanos, boolean isDraining, int unreachablePartitionCount)
+            long processId,
+            SessionId sessionId,
+            long sentAtNanos,
+            boolean isDraining,
+            int unreachablePartitionCount,
+            long worldNanos)
             implements Request, Idempotent {}
 
     /** Ends the process's session, if it has one. */
@@ -52,11 +61,13 @@ public final class SessionProtocol {
 
     /** The session is committed. It is not valid before its first renewal. */
     @Tag(1)
-    public record Opened(SessionId sessionId, int termMillis, LockWitness witness) implements Response {}
+    public record Opened(SessionId sessionId, int termMillis, LockWitness witness, long worldNanos)
+            implements Response {}
 
     /** The session does not expire within one term of the leader's receipt of the renewal. */
     @Tag(2)
-    public record Renewed(SessionId sessionId, long sentAtNanos, LockWitness witness) implements Response {}
+    public record Renewed(SessionId sessionId, long sentAtNanos, LockWitness witness, long worldNanos)
+            implements Response {}
 
     /** The end of the session is committed. */
     @Tag(3)

@@ -9,9 +9,14 @@ import java.util.List;
  * @param wallClockMillis by the leader's clock; every edit that was saved before it is at or below {@code position}
  * @param incarnationStarts the first position of each of the latest incarnations, in ascending order
  * @param rolloutStarts those of the latest plug-in rollouts, in log order; empty until a worker has reported its rollout
+ * @param worldMillis the last world time that the lock service has recorded and a worker has reported, or 0
  */
 public record LogHead(
-        long position, long wallClockMillis, List<LogWitness> incarnationStarts, List<RolloutStart> rolloutStarts) {
+        long position,
+        long wallClockMillis,
+        List<LogWitness> incarnationStarts,
+        List<RolloutStart> rolloutStarts,
+        long worldMillis) {
     public Instant getTime() {
         return Instant.ofEpochMilli(wallClockMillis);
     }

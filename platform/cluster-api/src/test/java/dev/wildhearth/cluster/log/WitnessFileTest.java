@@ -41,7 +41,8 @@ class WitnessFileTest {
                 max,
                 max,
                 max,
-                new LockWitness.Rollout(max, "a".repeat(64), "b".repeat(64)));
+                new LockWitness.Rollout(max, "a".repeat(64), "b".repeat(64)),
+                max);
         var file = new WitnessFile(context);
         for (int startCount : List.of(RecoveryState.MAX_INCARNATION_COUNT, 1)) {
             var state = new RecoveryState(Collections.nCopies(startCount, new LogWitness(max, -1)), lockWitness);

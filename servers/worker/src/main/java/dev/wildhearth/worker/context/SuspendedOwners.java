@@ -1,5 +1,6 @@
 package dev.wildhearth.worker.context;
 
+import dev.wildhearth.cluster.lock.WorldClock;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Ban;
@@ -18,12 +19,14 @@ public final class SuspendedOwners {
     private final Long2LongMap fallbackEndMillisByOwner = new Long2LongOpenHashMap();
 
     private final EventLoop loop;
+    private final WorldClock worldClock;
     private final ResourceReader reader;
     private @Nullable MachineSuspensions suspensions;
     private long position;
     private long nextReadNanos = Long.MIN_VALUE;
 
-    public SuspendedOwners(EventLoop loop, ResourceReader reader) {
+    public SuspendedOwners(EventLoop loop, WorldClock worldClock, ResourceReader reader) {
+        this.worldClock = worldClock;
         this.loop = loop;
         this.reader = reader;
     }
@@ -31,12 +34,12 @@ public final class SuspendedOwners {
     /** An owner counts as suspended until the list or its record has arrived, so that a restart runs no suspended machine. */
     public boolean isSuspended(long ownerId) {
         if (suspensions != null) {
-            return suspensions.isSuspended(ownerId, loop.getWallClockMillis());
+            return suspensions.isSuspended(ownerId, worldClock.getMillis());
         }
         if (!fallbackEndMillisByOwner.containsKey(ownerId)) {
             readBan(ownerId);
         }
-        return loop.getWallClockMillis() < fallbackEndMillisByOwner.get(ownerId);
+        return worldClock.getMillis() < fallbackEndMillisByOwner.get(ownerId);
     }
 
     /** Is called in each tick. */
@@ -64,7 +67,7 @@ public final class SuspendedOwners {
                     false,
                     (image, _) -> fallbackEndMillisByOwner.replace(ownerId, (long) Ban.readFrom(image.toResource())
                             .filter(Ban::suspendsMachines)
-                            .map(Ban::endUnixMillis)
+                            .map(Ban::endWorldMillis)
                             .orElse(0L)));
         }
     }

@@ -1,6 +1,7 @@
 package dev.wildhearth.worker.context;
 
 import dev.wildhearth.cluster.lock.LockSession;
+import dev.wildhearth.cluster.lock.WorldClock;
 import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ResourceReader;
@@ -24,4 +25,8 @@ public record WorkerContext(
         SuspendedOwners suspendedOwners,
         UndoOperationWatch undoOperation,
         EditFailures failures,
-        WorkerMetrics metrics) {}
+        WorkerMetrics metrics) {
+    public WorldClock getWorldClock() {
+        return lockSession.getWorldClock();
+    }
+}

@@ -44,7 +44,8 @@ final class BanTask extends PlayerTask {
     protected boolean tryExecute() {
         PlayerRecord player = getPlayerRecord();
         long epoch = player.getEpoch();
-        long nowMillis = getWorker().loop().getWallClockMillis();
+        long nowMillis = getWorker().getWorldClock().getMillis();
+        Optional<Ban> newBan = request.ban().map(ban -> ban.withWorldEnd(request.startUnixMillis(), nowMillis));
         Optional<Ban> activeBan = Ban.readFrom(player).filter(ban -> ban.isActiveAt(nowMillis));
         boolean wasBanned = activeBan.isPresent();
         // A kick must not replace an active ban.
@@ -55,8 +56,7 @@ final class BanTask extends PlayerTask {
         } else if (isRedundant) {
             commitRead(_ -> new PlayerReply.BanSet(requestId, wasBanned));
         } else if (wasBanned
-                && request.ban()
-                        .filter(ban -> ban.endUnixMillis() < activeBan.get().endUnixMillis())
+                && newBan.filter(ban -> ban.endWorldMillis() < activeBan.get().endWorldMillis())
                         .isPresent()) {
             commitRead(_ -> new PlayerReply.BanRefused(
                     requestId, "the player has a ban that ends later; unban first to shorten it"));
@@ -65,7 +65,7 @@ final class BanTask extends PlayerTask {
             commitRead(_ -> new PlayerReply.BanRefused(
                     requestId, "the active ban suspends the player's machines; suspend them again, or unban first"));
         } else {
-            commitBan(player, wasBanned, nowMillis);
+            commitBan(player, newBan, wasBanned, nowMillis);
         }
         return true;
     }
@@ -75,15 +75,13 @@ final class BanTask extends PlayerTask {
         return false;
     }
 
-    private void commitBan(PlayerRecord player, boolean wasBanned, long nowMillis) {
+    private void commitBan(PlayerRecord player, Optional<Ban> newBan, boolean wasBanned, long nowMillis) {
         Resource listResource = requireNonNull(findResource(MachineSuspensions.RESOURCE_ID));
         MachineSuspensions previous = MachineSuspensions.readFrom(listResource);
-        long suspensionEndMillis = request.ban()
-                .filter(Ban::suspendsMachines)
-                .map(Ban::endUnixMillis)
-                .orElse(0L);
+        long suspensionEndMillis =
+                newBan.filter(Ban::suspendsMachines).map(Ban::endWorldMillis).orElse(0L);
         MachineSuspensions suspensions = previous.withEnd(request.playerId(), suspensionEndMillis, nowMillis);
-        if (suspensions.endUnixMillisByOwner().size() > MachineSuspensions.MAX_OWNER_COUNT) {
+        if (suspensions.endWorldMillisByOwner().size() > MachineSuspensions.MAX_OWNER_COUNT) {
             commitRead(_ -> new PlayerReply.BanRefused(
                     requestId, "too many bans suspend machines: limit=" + MachineSuspensions.MAX_OWNER_COUNT));
             return;
@@ -95,7 +93,7 @@ final class BanTask extends PlayerTask {
         changes.add(applyMutations(
                 player,
                 List.of(
-                        Ban.createMutation(request.ban()),
+                        Ban.createMutation(newBan),
                         new Mutation.SetConnection(player.getEpoch() + 1, Ban.NO_CLIENT_ID))));
         commitChanges(changes, 0, 0, _ -> new PlayerReply.BanSet(requestId, wasBanned));
     }

@@ -217,10 +217,10 @@ final class ConnectionTask extends PlayerTask {
     /** A kick refuses only the client that it disconnected. A record without an epoch has had no kick. */
     private Optional<Ban> findApplicableBan(PlayerRequest.Login login, PlayerRecord player) {
         boolean wasKicked = login.isResume() && player.getEpoch() > 0 && player.getClientId() == Ban.NO_CLIENT_ID;
+        long worldMillis = getWorker().getWorldClock().getMillis();
         return Ban.readFrom(player)
-                .filter(ban -> ban.isKick()
-                        ? wasKicked
-                        : ban.isActiveAt(getWorker().loop().getWallClockMillis()))
+                .filter(ban -> ban.isKick() ? wasKicked : ban.isActiveAt(worldMillis))
+                .map(ban -> ban.withExpectedEnd(getWorker().loop().getWallClockMillis(), worldMillis))
                 .or(() -> wasKicked ? Optional.of(Ban.createKick("")) : Optional.empty());
     }
 

@@ -111,6 +111,11 @@ final class QueryTask implements Environment {
     }
 
     @Override
+    public long getCurrentTick() {
+        return worker.getWorldClock().getTick();
+    }
+
+    @Override
     public long getWallClockMillis() {
         return worker.loop().getWallClockMillis();
     }

@@ -85,7 +85,12 @@ public record SimulationSettings(
     }
 
     public SimulationSettings withPlacement(PlacementSettings placement) {
-        var newLock = new LockSettings(lock.sessionTerm(), lock.revocationTimeout(), lock.journalBytes(), placement);
+        var newLock = new LockSettings(
+                lock.sessionTerm(),
+                lock.revocationTimeout(),
+                lock.journalBytes(),
+                placement,
+                lock.initialWorldTimeMillis());
         return new SimulationSettings(
                 replicaCount,
                 storeCount,
@@ -154,7 +159,8 @@ public record SimulationSettings(
                         selector.selectValue(List.of(
                                 PlacementSettings.DEFAULTS,
                                 new PlacementSettings(8, 1000, 1000, Duration.ofSeconds(2)),
-                                new PlacementSettings(8, 10, 5, Duration.ofSeconds(2))))),
+                                new PlacementSettings(8, 10, 5, Duration.ofSeconds(2)))),
+                        0),
                 new CommitLogSettings(
                         selector.selectValue(List.of(64 << 20, 64 << 10)),
                         selector.selectValue(

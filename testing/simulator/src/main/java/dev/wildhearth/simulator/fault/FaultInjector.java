@@ -26,6 +26,7 @@ final class FaultInjector {
             List.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE, Role.WORKER, Role.GATEWAY);
     private static final List<Role> STATEFUL_ROLES = SERVER_ROLES.subList(0, 3);
     private static final List<Role> CONSENSUS_ROLES = SERVER_ROLES.subList(0, 2);
+    private static final Duration MAX_CLOCK_STEP = Duration.ofDays(180);
 
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
@@ -98,7 +99,7 @@ final class FaultInjector {
                     case WRONG_ROW -> damageRows(disks::insertWrongRow);
                     case CLOCK_DRIFT -> setClockRate(choices.random().nextDouble(0.95, 1.05));
                     case EXCESSIVE_CLOCK_DRIFT -> setClockRate(choices.drawElement(List.of(0.1, 0.4, 2.5, 10.0)));
-                    case WALL_CLOCK_STEP -> stepWallClock();
+                    case WALL_CLOCK_STEP -> stepWallClocks();
                     case STORE_ADDITION -> membership.addNode(Role.CHUNKSTORE);
                     case STORE_REMOVAL -> membership.removeStore(drawNode(List.of(Role.CHUNKSTORE)));
                     case REPLICA_REPLACEMENT -> replaceReplica();
@@ -235,12 +236,35 @@ final class FaultInjector {
                 node + " rate=" + rate, () -> node.getMachine().getClock().setRate(1));
     }
 
-    private Fault stepWallClock() {
+    /** Steps one node's clock or a whole role's. The nodes may restart under the error, and it may last beyond the fault. */
+    private Fault stepWallClocks() {
         ClusterNode node = drawClockNode();
-        Duration step = choices.drawDuration(100, 3_600_000).multipliedBy(choices.drawEvent(0.5) ? 1 : -1);
-        node.getMachine().getClock().stepWallClock(step);
-        recordWallClockError(node);
-        return Fault.ofEvent(node + " step=" + step);
+        List<ClusterNode> nodes =
+                choices.drawEvent(0.5) ? cluster.getNodes(node.getId().role()) : List.of(node);
+        Duration magnitude = choices.drawEvent(0.5)
+                ? choices.drawDuration(100, 3_600_000)
+                : Duration.ofHours(choices.random().nextLong(1, MAX_CLOCK_STEP.toHours()));
+        Duration step = choices.drawEvent(0.5) ? magnitude : magnitude.negated();
+        boolean restartsNodes = choices.drawEvent(0.3);
+        boolean isCorrected = choices.drawEvent(0.5);
+        stepWallClocks(nodes, step, restartsNodes);
+        return new Fault(
+                "%s step=%s restartsNodes=%b isCorrected=%b".formatted(nodes, step, restartsNodes, isCorrected), () -> {
+                    if (isCorrected) {
+                        stepWallClocks(nodes, step.negated(), false);
+                    }
+                });
+    }
+
+    private void stepWallClocks(List<ClusterNode> nodes, Duration step, boolean restartsNodes) {
+        for (ClusterNode node : nodes) {
+            node.getMachine().getClock().stepWallClock(step);
+            recordWallClockError(node);
+            if (restartsNodes) {
+                node.crashProcess();
+                node.ensureRunning();
+            }
+        }
     }
 
     /** The checker compares the times of a worker's batches with the timeline. */

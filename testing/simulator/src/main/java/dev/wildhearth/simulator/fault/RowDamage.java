@@ -1,6 +1,8 @@
 package dev.wildhearth.simulator.fault;
 
+import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.partition.PartitionScanner;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
@@ -47,6 +49,18 @@ public final class RowDamage {
                 .filter(partition -> !scanRows(rows, Table.HEADER, partition).isEmpty())
                 .boxed()
                 .toList();
+    }
+
+    /** Returns the position up to which the retention has deleted records of either audit chain, or 0. */
+    public long readTrimmedPosition(int partition) {
+        try {
+            AuditTrail.Summary audit =
+                    new PartitionScanner(rows, partition).readHeader().audit();
+            return Math.max(
+                    audit.playerChain().trimmedPosition(), audit.machineChain().trimmedPosition());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the header: partition=" + partition, e);
+        }
     }
 
     /** Makes the copy look as it does after an upgrade from a release without comparisons. */

@@ -319,7 +319,7 @@ class DeploymentFaultsIT {
         assertThat(fetchRolloutStarts()).map(RolloutStart::version).endsWith(computeVersion("first"));
         // A log of an earlier release has no such list.
         assertThat(new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
-                        .findUnrecordedPlugins(new LogHead(0, 0, List.of(), List.of()), new PluginActivation(0, "")))
+                        .findUnrecordedPlugins(new LogHead(0, 0, List.of(), List.of(), 0), new PluginActivation(0, "")))
                 .contains(new PluginActivation(1, computeVersion("first")));
     }
 
