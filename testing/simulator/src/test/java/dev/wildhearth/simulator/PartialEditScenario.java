@@ -121,6 +121,26 @@ final class PartialEditScenario implements AutoCloseable {
         return counts;
     }
 
+    /** Opens chests while one store's updates are delayed, for less than the time after which a partition is stale. */
+    FrameCounts runEditsWithShortDelays() {
+        counts = new FrameCounts();
+        List<NodeId> gatewayIds = cluster.servers.getNodeIds(Role.GATEWAY);
+        for (int round = 0; round < 40; round++) {
+            NodeId storeId = drawElement(cluster.servers.getNodeIds(Role.CHUNKSTORE));
+            Position chest = drawElement(CHESTS);
+            observer.closeContainer(chest);
+            runEdits(100);
+            Runnable reversal =
+                    cluster.links.blockOneWay(List.of(storeId), gatewayIds).reversal();
+            runEdits(25);
+            observer.openContainer(chest);
+            runEdits(25);
+            reversal.run();
+            runEdits(50);
+        }
+        return counts;
+    }
+
     FrameCounts runEditsUnderFault(FaultKind kind) {
         waitUntilAllPartsAreCurrent();
         Runnable reversal = startFault(kind);

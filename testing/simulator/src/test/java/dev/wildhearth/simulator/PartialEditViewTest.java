@@ -44,6 +44,10 @@ class PartialEditViewTest {
         assertThat(healthy.staleCount).as("stale frames without faults").isZero();
         assertThat(healthy.completeCount).as("frames with all parts").isGreaterThanOrEqualTo(COMPLETE_FRAME_COUNT);
 
+        assertThat(scenario.runEditsWithShortDelays().staleCount)
+                .as("stale frames with short delays")
+                .isZero();
+
         for (PartialEditScenario.FaultKind kind : scenario.shuffleFaultKinds()) {
             PartialEditScenario.FrameCounts faulty = scenario.runEditsUnderFault(kind);
             if (kind.alwaysCausesStaleParts) {
