@@ -69,6 +69,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Less data per player](design/less-data.md)
 - [Loading views](design/view-loads.md)
 - [A reply carries its effect](design/reply-effects.md)
+- [Whole edits in views](design/whole-edits.md)
 - [Restarts under full load](design/reconnects.md)
 - [Travel across stalls and logins](design/travel.md)
 - [Preconditions and prediction](design/prediction.md)

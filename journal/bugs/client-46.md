@@ -1,4 +1,4 @@
-# client-46: A view can show one part of an edit before another (partly fixed)
+# client-46: A view can show one part of an edit before another
 
 Found by a model's review of exception X3.
 
@@ -10,7 +10,10 @@ those on two sides of an area's border. A gateway reads from the stores of its o
 
 **Cause.** A gateway sent what had arrived. It did not wait until the other parts' stores had reached the same log position.
 
-**Fix, for open containers and the inventory.** Their change logs keep each change's position and cause. `ItemChangeQueue` sends a connection the changes up to
+**Fix.** The gateway applies each edit to its copies in one step, and reports the parts that may lack one as stale: see [Whole edits in views](../design/whole-edits.md).
+The rest of this entry describes the partial fix of release 0.3.0, which that design has replaced.
+
+**Release 0.3.0, for open containers and the inventory.** Their change logs keep each change's position and cause. `ItemChangeQueue` sends a connection the changes up to
 the lowest watermark of these parts, and keeps the rest for the next flush.
 
 - An edit need not wait if its reply has shown that the gateway has all of its deltas, so a player's own effect still shares the reply's frame.
@@ -35,7 +38,7 @@ The real cluster's figures are one run each on 32 cores with a load average of 1
 **Cost.** The model-run tester `y1` had 600 players of one gateway watch two chests under 1,000 transfers/s. The event loop took 5.1 to 5.2 s of processor time in 10 s,
 against 2.2 to 2.4 s before, in three intervals each, because each viewer now queues each change.
 
-**What remains.**
+**What it left.**
 
 - A store that lags by more than the timeout, or fails. Let an edit change A and B, let A's partition stop before the gateway has its half, and let a later edit change
   only B. B's history is linear, so showing the later edit shows half of the first. Withholding it, or unloading everything that lags, contradicts
@@ -49,5 +52,5 @@ against 2.2 to 2.4 s before, in three intervals each, because each viewer now qu
 33 frames instead of 89, and 4 to 8 of 50 own inventory changes came with their reply. An [earlier attempt](../design/reply-effects.md#whole-edits-for-other-viewers)
 held all deltas for at most 30 ms. Marking only the deltas that a reply had delivered as complete missed those that a store had delivered first: 45 of 50.
 
-**Tests.** `ItemViewConsistencyTest`, whose totals were wrong in 13 of 169 frames before the fix, and
-`ContainerViewTest.delaysInventoryByOneFlushForUnavailableContainer`. `PartialEditViewTest` cuts off a store, and remains an expected failure.
+**Tests.** `PartialEditViewTest` with both SDKs, `PacedViewStatusTest`, `EditSequencerTest`, `ItemViewConsistencyTest`, and `PartialEditChecker` in every simulated run.
+If no edit waits, all four seeds of the first fail, and the checker fails `ItemViewConsistencyTest`. Without status reports, those seeds and two cases of the second fail.

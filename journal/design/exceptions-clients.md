@@ -4,7 +4,7 @@ A model compared each with the code and the documents.
 
 | Exception | Verdict |
 |---|---|
-| X3: a client can see one chunk of an edit before another | **Partly fixed, as [client-46](../bugs/client-46.md).** Open containers and the inventory now show whole edits while their stores are healthy. It remains for blocks, for a store that lags, and for a reconnection. Nothing stored is wrong. While a partition is unavailable, no fix keeps the other partitions unaffected. |
+| X3: a client can see one chunk of an edit before another | **Partly fixed in 0.3.0, and [wholly](whole-edits.md) later, as [client-46](../bugs/client-46.md).** Open containers and the inventory now show whole edits while their stores are healthy. It remains for blocks, for a store that lags, and for a reconnection. Nothing stored is wrong. While a partition is unavailable, no fix keeps the other partitions unaffected. |
 | X15: after a branch choice, a client can keep discarded blocks under a recurring version | **Fixed** by [client-9](../bugs/client-9.md) (`DiscardedBranchViewTest`, `CursorTest`). A decision unloads the partition's chunks, also in the view's margin and at the next login, and a cached copy is compared by checksum. A version can still recur, but never without an unloading before it. A disconnected client cannot learn of the choice until it reconnects. |
 | X22: an `UNKNOWN` edit may still be applied | **No wrong result.** `UNKNOWN` claims nothing else, and the edit is applied at most once. A client that gets no reply cannot tell a lost request from a lost reply, so no fix is possible. An open Java client reports the final outcome later, and TypeScript reports `unknown` only at its close. |
 | X22: a resend more than 128 edits old ends the connection | **No wrong result.** The edit is refused, not run again. It violates the window: a client sends N only after the outcome of N - 128, so neither SDK can cause it. |
