@@ -1,5 +1,11 @@
 import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
-import { EditSchema, Outcome, type EditReply, type ExpectedBlockSchema } from "./generated/wildhearth/player_pb.js";
+import {
+  EditSchema,
+  Outcome,
+  type EditCredit,
+  type EditReply,
+  type ExpectedBlockSchema,
+} from "./generated/wildhearth/player_pb.js";
 import type { Waypoint } from "./player-path.js";
 import type { Position } from "./world-view.js";
 
@@ -32,6 +38,7 @@ interface PendingEdit {
   sequenceNumber?: bigint;
   /** The server's time after which the edit must not run. It is constant once the edit was sent. */
   deadlineUnixMillis?: bigint;
+  submitMillis: number;
   isSent: boolean;
   onNumbered?: (sequenceNumber: bigint) => void;
   resolve: (result: EditResult) => void;
@@ -52,6 +59,8 @@ export class EditWindow {
   private pendingEdits: PendingEdit[] = [];
   private lastSequenceNumber = 0n;
   private maxOutstandingEdits = 0n;
+  /** The highest sequence number that the gateway's credit allows, or 0 without a limit. */
+  private creditSequenceNumber = 0n;
   /** Up to this sequence number, the gateway has each edit's outcome or position, so a resend needs no move. */
   private lastPositionedNumber = 0n;
   /** The deadline of an edit that is submitted now. */
@@ -87,13 +96,22 @@ export class EditWindow {
     }
     const { deadlineUnixMillis } = this;
     return new Promise((resolve) =>
-      this.pendingEdits.push({ action, origin, deadlineUnixMillis, isSent: false, onNumbered, resolve }),
+      this.pendingEdits.push({
+        action,
+        origin,
+        deadlineUnixMillis,
+        submitMillis: Date.now(),
+        isSent: false,
+        onNumbered,
+        resolve,
+      }),
     );
   }
 
   startConnection(lastAnsweredNumber: bigint, maxOutstandingEdits: number): void {
     if (lastAnsweredNumber > this.lastSequenceNumber) this.lastSequenceNumber = lastAnsweredNumber;
     this.maxOutstandingEdits = BigInt(maxOutstandingEdits);
+    this.creditSequenceNumber = 0n;
     this.lastPositionedNumber = lastAnsweredNumber;
     this.markAllUnsent();
   }
@@ -145,6 +163,7 @@ export class EditWindow {
     const windowEnd = (this.pendingEdits[0]?.sequenceNumber ?? this.lastSequenceNumber + 1n) + this.maxOutstandingEdits;
     const edit = this.pendingEdits.find((edit) => !edit.isSent);
     if (!edit || (edit.sequenceNumber ?? this.lastSequenceNumber + 1n) >= windowEnd) return undefined;
+    if (edit.sequenceNumber === undefined && edit !== this.pendingEdits[0] && this.isCreditUsed()) return undefined;
     if (edit.origin && this.needsPosition(edit) && needsMove(edit.origin)) return undefined;
     if (edit.sequenceNumber === undefined) {
       edit.sequenceNumber = ++this.lastSequenceNumber;
@@ -170,10 +189,26 @@ export class EditWindow {
       this.pendingEdits.splice(index, 1)[0]?.resolve({ status, reason, sequenceNumber, payload });
   }
 
+  /** Adopts a credit, after giving up the edits that have waited too long for it. */
+  applyCredit({ maxSequenceNumber, maxWaitMillis }: EditCredit): void {
+    if (maxWaitMillis > 0 && this.isCreditUsed()) {
+      const minSubmitMillis = Date.now() - maxWaitMillis;
+      const isRefused = (edit: PendingEdit) => edit.sequenceNumber === undefined && edit.submitMillis < minSubmitMillis;
+      const reason = `the cluster is overloaded: max_wait_millis=${maxWaitMillis}`;
+      for (const { resolve } of this.pendingEdits.filter(isRefused)) resolve({ status: "expired", reason });
+      this.pendingEdits = this.pendingEdits.filter((edit) => !isRefused(edit));
+    }
+    this.creditSequenceNumber = maxSequenceNumber;
+  }
+
   abandonEdits(reason: string): void {
     for (const { resolve, sequenceNumber } of this.pendingEdits.splice(0)) {
       resolve({ status: sequenceNumber === undefined ? "notSent" : "unknown", reason, sequenceNumber });
     }
+  }
+
+  private isCreditUsed(): boolean {
+    return this.creditSequenceNumber !== 0n && this.lastSequenceNumber >= this.creditSequenceNumber;
   }
 
   private needsPosition(edit: PendingEdit): boolean {

@@ -59,6 +59,7 @@ const FEATURES: Feature[] = [
   Feature.PART_STATUSES,
   Feature.EDIT_ORIGINS,
   Feature.LOGIN_QUEUE,
+  Feature.CREDITS,
 ];
 const TICK_MILLIS = 1000;
 const PACING_INTERVAL_MILLIS = 20;
@@ -381,6 +382,7 @@ export class PlayerClient {
       this.needsResend ||= reply.outcome === Outcome.RETRY;
       this.edits.applyReply(reply);
     }
+    if (frame.editCredit) this.edits.applyCredit(frame.editCredit);
     for (const reply of frame.queryReplies) this.queries.applyReply(reply);
     if (frame.pong) this.pacer.recordPong();
     if (frame.needsToken) this.renewToken().catch(() => undefined);

@@ -21,7 +21,10 @@ public record EditResult(Status status, long sequenceNumber, String reason, int 
         SAVED,
         /** Refused by a game rule or a limit, and never applied. */
         REJECTED,
-        /** Older than {@code maxEditAge}, or still waiting for leases at the server's deadline, and never applied. */
+        /**
+         * Never applied: older than {@code maxEditAge}, still waiting for leases at the server's deadline, or refused because
+         * the cluster is overloaded. A refused edit may have no sequence number.
+         */
         EXPIRED,
         /** Never left this client, and never applied. */
         NOT_SENT,

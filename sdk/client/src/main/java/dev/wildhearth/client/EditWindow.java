@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.client.EditResult.Status;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.EditCredit;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Welcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class EditWindow {
     private static final class PendingEdit {
         final Action action;
-        final long deadlineNanos;
+        final long submitNanos;
         /** Where the edit was made. Null only until the first login. */
         PlayerPath.@Nullable Waypoint origin;
         /** Cleared when the result is reported. */
@@ -35,19 +38,18 @@ final class EditWindow {
         long deadlineUnixMillis;
 
         PendingEdit(
-                Action action,
-                PlayerPath.@Nullable Waypoint origin,
-                long deadlineNanos,
-                Consumer<EditResult> callback) {
+                Action action, PlayerPath.@Nullable Waypoint origin, long submitNanos, Consumer<EditResult> callback) {
             this.action = action;
             this.origin = origin;
-            this.deadlineNanos = deadlineNanos;
+            this.submitNanos = submitNanos;
             this.callback = callback;
         }
     }
 
+    private static final String OVERLOAD_REASON = "the cluster is overloaded: max_wait_millis=";
+
     private final ListenerList listener;
-    /** Edits without a sequence number, in submission order, which is also deadline order. */
+    /** Edits without a sequence number, in submission order. */
     private final ArrayDeque<PendingEdit> queuedEdits = new ArrayDeque<>(4);
     /** Edits without a final outcome, in ascending sequence order. They precede {@code unsentEdits}. */
     private final ArrayDeque<PendingEdit> inFlightEdits = new ArrayDeque<>(4);
@@ -56,6 +58,9 @@ final class EditWindow {
 
     private long nextSequenceNumber;
     private int maxOutstandingEdits;
+
+    /** The highest sequence number that the gateway's credit allows. */
+    private long creditSequenceNumber = Long.MAX_VALUE;
 
     /** Up to this sequence number, the gateway has each edit's outcome or position, so a resend needs no move. */
     private long lastPositionedNumber;
@@ -79,8 +84,8 @@ final class EditWindow {
     }
 
     void enqueueEdit(
-            Action action, PlayerPath.@Nullable Waypoint origin, long deadlineNanos, Consumer<EditResult> callback) {
-        var pending = new PendingEdit(action, origin, deadlineNanos, callback);
+            Action action, PlayerPath.@Nullable Waypoint origin, long submitNanos, Consumer<EditResult> callback) {
+        var pending = new PendingEdit(action, origin, submitNanos, callback);
         pending.deadlineUnixMillis = currentDeadlineUnixMillis;
         queuedEdits.add(pending);
         listener.onEditSubmitted(action);
@@ -177,11 +182,23 @@ final class EditWindow {
         }
     }
 
-    /** Reports the edits whose timeout has elapsed, and returns whether any queued ones were dropped. */
-    boolean expireEdits(long nowNanos) {
-        boolean dropsQueuedEdit = !queuedEdits.isEmpty() && nowNanos - queuedEdits.getFirst().deadlineNanos >= 0;
+    /** Adopts {@code credit}, after giving up the edits that have waited too long for it. */
+    void applyCredit(EditCredit credit, long nowNanos) {
+        boolean isRefusing = credit.getMaxWaitMillis() != 0 && nextSequenceNumber > creditSequenceNumber;
+        creditSequenceNumber = credit.getMaxSequenceNumber() == 0 ? Long.MAX_VALUE : credit.getMaxSequenceNumber();
+        if (isRefusing) {
+            long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(credit.getMaxWaitMillis()));
+            var result = new EditResult(Status.EXPIRED, 0, OVERLOAD_REASON + credit.getMaxWaitMillis(), 0);
+            dropQueuedEdits(pending -> nowNanos - pending.submitNanos > maxWaitNanos)
+                    .forEach(pending -> reportResult(pending, result));
+        }
+    }
+
+    /** Reports the edits that were submitted by {@code maxSubmitNanos}, and returns whether any queued ones were dropped. */
+    boolean expireEdits(long maxSubmitNanos) {
+        boolean dropsQueuedEdit = !queuedEdits.isEmpty() && maxSubmitNanos - queuedEdits.getFirst().submitNanos >= 0;
         if (getOutstandingCount() > 0 || dropsQueuedEdit) {
-            abandonEdits(pending -> nowNanos - pending.deadlineNanos >= 0, "editTimeout elapsed");
+            abandonEdits(pending -> maxSubmitNanos - pending.submitNanos >= 0, "editTimeout elapsed");
         }
         return dropsQueuedEdit;
     }
@@ -197,14 +214,20 @@ final class EditWindow {
         var abandonedEdits = new ArrayList<>(inFlightEdits);
         abandonedEdits.addAll(unsentEdits);
         abandonedEdits.removeIf(isAbandoned.negate());
-        while (!queuedEdits.isEmpty() && isAbandoned.test(queuedEdits.getFirst())) {
-            abandonedEdits.add(queuedEdits.remove());
-            listener.onEditDropped(abandonedEdits.getLast().action);
-        }
+        abandonedEdits.addAll(dropQueuedEdits(isAbandoned));
         for (PendingEdit pending : abandonedEdits) {
             Status status = pending.sequenceNumber == 0 ? Status.NOT_SENT : Status.UNKNOWN;
             reportResult(pending, new EditResult(status, pending.sequenceNumber, reason, 0));
         }
+    }
+
+    private List<PendingEdit> dropQueuedEdits(Predicate<PendingEdit> isDropped) {
+        var droppedEdits = new ArrayList<PendingEdit>();
+        while (!queuedEdits.isEmpty() && isDropped.test(queuedEdits.getFirst())) {
+            droppedEdits.add(queuedEdits.remove());
+            listener.onEditDropped(droppedEdits.getLast().action);
+        }
+        return droppedEdits;
     }
 
     private void reportResult(PendingEdit pending, EditResult result) {
@@ -227,7 +250,8 @@ final class EditWindow {
 
     private boolean hasSpace() {
         return getOutstandingCount() == 0
-                || nextSequenceNumber - getOldestOutstanding().sequenceNumber < maxOutstandingEdits;
+                || (nextSequenceNumber <= creditSequenceNumber
+                        && nextSequenceNumber - getOldestOutstanding().sequenceNumber < maxOutstandingEdits);
     }
 
     private PendingEdit getOldestOutstanding() {

@@ -234,9 +234,7 @@ public final class WildhearthClient {
         if (getPendingEditCount() == 0) {
             resetResendDeadline();
         }
-        long deadlineNanos =
-                scheduler.getMonotonicNanos() + settings.editTimeout().toNanos();
-        window.enqueueEdit(action, path.getCurrent(), deadlineNanos, callback);
+        window.enqueueEdit(action, path.getCurrent(), scheduler.getMonotonicNanos(), callback);
         sender.scheduleFlush();
         return Optional.empty();
     }
@@ -255,7 +253,7 @@ public final class WildhearthClient {
         if (isConnected && window.getOutstandingCount() > 0 && nowNanos - resendDeadlineNanos >= 0) {
             resendEdits();
         }
-        if (window.expireEdits(nowNanos)) {
+        if (window.expireEdits(nowNanos - settings.editTimeout().toNanos())) {
             sender.scheduleFlush();
         }
     }
@@ -290,6 +288,7 @@ public final class WildhearthClient {
         playerId = welcome.getPlayerId();
         PlayerPath.Waypoint login = path.startConnection(welcome, loginPosition);
         window.startConnection(welcome, frame.hasCorrectedPosition() ? path.applyCorrection(frame) : login);
+        window.applyCredit(frame.getEditCredit(), scheduler.getMonotonicNanos());
         path.locateGateway(window.findNextOrigin());
         containers.startConnection();
         sender.startConnection(welcome);
@@ -404,6 +403,10 @@ public final class WildhearthClient {
             listener.onFrameReceived(receivedFrame);
             for (EditReply reply : frame.getEditRepliesList()) {
                 handleReply(reply);
+            }
+            if (frame.hasEditCredit()) {
+                window.applyCredit(frame.getEditCredit(), scheduler.getMonotonicNanos());
+                sender.scheduleFlush();
             }
             frame.getQueryRepliesList().forEach(queries::handleReply);
             frame.getGameMessagesList().forEach(listener::onGameMessage);

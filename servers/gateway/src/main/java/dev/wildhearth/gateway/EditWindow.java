@@ -6,6 +6,7 @@ import static dev.wildhearth.protocol.Outcome.RETRY;
 import static dev.wildhearth.protocol.Outcome.SAVED;
 
 import com.google.protobuf.ByteString;
+import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.edit.WorkerTrace;
@@ -14,6 +15,7 @@ import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.EditTrace;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
@@ -23,6 +25,7 @@ import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ final class EditWindow {
     private final long clientId;
     private final @Nullable PlayerLimits limits;
     private final RetriedEdits retriedEdits = new RetriedEdits();
+    private final EditCredits credits = new EditCredits();
 
     /** The last {@code SIZE} outcomes up to {@code lastCompleted}, by sequence number modulo {@code SIZE}. */
     private final Outcome[] outcomes = new Outcome[SIZE];
@@ -84,6 +88,12 @@ final class EditWindow {
         for (long number = Math.max(1, lastCompleted - SIZE + 1); number <= lastCompleted; number++) {
             outcomes[(int) (number % SIZE)] = player.findOutcome(number).orElseThrow();
             storePayload(number, player.getReply(number));
+        }
+        if (limits != null
+                && credits.recordLogin(
+                        services.load().computeClusterDelayNanos(),
+                        services.loop().getMonotonicNanos())) {
+            publishCredits();
         }
     }
 
@@ -162,6 +172,10 @@ final class EditWindow {
             lastAdmitted++;
             effects.recordAdmission(sequenceNumber);
             requests.addRequest(new EditRequest(edit, preconditions, actor, anchor.getChunkId(), nowNanos));
+            long delayNanos = services.load().getGatewayDelayNanos() + requests.getWorkerDelayNanos();
+            if (limits != null && credits.recordAdmission(delayNanos, (int) (lastAdmitted - lastCompleted), nowNanos)) {
+                publishCredits();
+            }
             return actor.position();
         }
         retriedEdits.recordArrival(edit, currentActor, nowNanos);
@@ -178,6 +192,35 @@ final class EditWindow {
                         .setSequenceNumber(sequenceNumber)
                         .setOutcome(RETRY)
                         .setReason(reason));
+    }
+
+    private void updateCredits(PlayerReply.Completed completed, long sendNanos, long nowNanos) {
+        boolean wasLimited = credits.isLimited();
+        if (completed.outcome().equals(EditProtocol.OVERLOADED)) {
+            credits.recordShedEdit(requests.getSentCount(), nowNanos);
+        } else {
+            // The worker's standing queue excludes failures and leases, and the edit's own wait excludes other players.
+            long workerDelayNanos =
+                    Math.min(requests.getWorkerDelayNanos(), TimeUnit.MICROSECONDS.toNanos(completed.lockWaitMicros()));
+            credits.recordCompletion(
+                    services.load().getGatewayDelayNanos(),
+                    workerDelayNanos,
+                    nowNanos - sendNanos,
+                    requests.getSentCount(),
+                    nowNanos);
+        }
+        if (wasLimited || credits.isLimited()) {
+            services.metrics().limitedEdits.increment();
+            publishCredits();
+        }
+    }
+
+    /** Edits beyond the window wait in {@code requests}, so it also holds for a client that is not told its credit. */
+    private void publishCredits() {
+        requests.setCreditCount(credits.isLimited() ? credits.getWindowSize() : Integer.MAX_VALUE);
+        if (sender.getFeatures().contains(Feature.CREDITS)) {
+            sender.startReply().setEditCredit(credits.toMessage(lastCompleted));
+        }
     }
 
     private void storePayload(long sequenceNumber, byte[] payload) {
@@ -222,6 +265,11 @@ final class EditWindow {
         private final Preconditions preconditions;
         private final Actor actor;
         private final long arrivalNanos;
+        private final PlayerRequest.Pace pace;
+
+        /** When the edit was first sent to a worker, or 0. */
+        private long sendNanos;
+
         private final boolean isFirstInProgress = lastAdmitted == lastCompleted + 1;
 
         EditRequest(Edit edit, Preconditions preconditions, Actor actor, ResourceId anchorChunk, long arrivalNanos) {
@@ -232,10 +280,13 @@ final class EditWindow {
             this.preconditions = preconditions;
             this.actor = actor;
             this.arrivalNanos = arrivalNanos;
+            pace = credits.chargePace(arrivalNanos);
         }
 
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
+            long nowNanos = credits.isLimited() ? services.loop().getMonotonicNanos() : arrivalNanos;
+            sendNanos = sendNanos == 0 ? nowNanos : sendNanos;
             return new PlayerRequest.Edit(
                     requestId,
                     actor,
@@ -248,7 +299,8 @@ final class EditWindow {
                     routingChunk,
                     wasRedirected,
                     wasUnanswered() || sequenceNumber <= lastResumed,
-                    effects.hasView());
+                    effects.hasView(),
+                    !wasUnanswered() && credits.isOverdue(arrivalNanos, nowNanos) ? PlayerRequest.Pace.OVERDUE : pace);
         }
 
         @Override
@@ -267,16 +319,18 @@ final class EditWindow {
         private void acknowledgeEdit(PlayerReply.Completed completed) {
             lastCompleted = sequenceNumber;
             storePayload(sequenceNumber, completed.payload());
+            long nowNanos = services.loop().getMonotonicNanos();
             if (limits != null) {
                 limits.chargeExtraCost(completed.extraCost());
+                updateCredits(completed, sendNanos, nowNanos);
             }
             outcomes[(int) (sequenceNumber % SIZE)] =
                     completed.outcome().equals(Outcome.SAVED) ? Outcome.SAVED : completed.outcome();
             EditReply.Builder reply =
                     createReply(sequenceNumber, completed.outcome()).setLockWaitMicros(completed.lockWaitMicros());
-            long elapsedNanos = services.loop().getMonotonicNanos() - arrivalNanos;
+            long elapsedNanos = nowNanos - arrivalNanos;
             completed.trace().ifPresent(trace -> reply.setTrace(convertTrace(trace, elapsedNanos)));
-            effects.applyReply(completed, reply, arrivalNanos + elapsedNanos);
+            effects.applyReply(completed, reply, nowNanos);
             sender.startReply(completed.position()).addEditReplies(reply);
             services.metrics().countEdit(reply.getOutcome());
             services.metrics().acknowledgementLatency.recordNanos(elapsedNanos);

@@ -200,8 +200,8 @@ final class FrameSender {
         isClosed = true;
     }
 
-    private void handleReceipt(long offset) {
-        if (!isClosed && link.recordReceipt(offset, services.loop().getMonotonicNanos())) {
+    private void handleReceipt(long offset, long waitNanos) {
+        if (!isClosed && link.recordReceipt(offset, services.loop().getMonotonicNanos() - waitNanos)) {
             requestLoadFlush();
         }
     }
@@ -241,6 +241,7 @@ final class FrameSender {
         services.metrics().egressBytes.add(length);
         services.metrics().egressFrames.increment();
         if (hasReplies) {
+            services.load().recordTransportDelay(connection.getTransportDelayNanos());
             connection.sendReply(message, length);
         } else {
             connection.send(message, length);

@@ -14,6 +14,7 @@ import java.util.Map;
 final class GatewayMetrics {
     final Metrics.Gauge connections;
     final Metrics.Counter logins;
+    final Metrics.Counter limitedEdits;
     final Metrics.Counter egressBytes;
     final Metrics.Counter egressFrames;
     final Metrics.Histogram acknowledgementLatency;
@@ -26,6 +27,8 @@ final class GatewayMetrics {
         connections =
                 metrics.getGauge("gateway_connections", "Player connections, including logins and logouts in progress");
         logins = metrics.getCounter("gateway_logins_total", "Completed logins");
+        limitedEdits = metrics.getCounter(
+                "gateway_limited_edits_total", "Edits that completed while overload limited their player's credit");
         egressBytes = metrics.getCounter("gateway_egress_bytes_total", "Frame bytes sent to players");
         egressFrames = metrics.getCounter("gateway_egress_frames_total", "Frames sent to players");
         acknowledgementLatency = metrics.getHistogram(

@@ -8,7 +8,10 @@ import java.util.function.LongSupplier;
 
 /** Measures this gateway's {@link QueueDelay}: how long a task waits for the event loop, plus the transport's queues. */
 final class LoadMonitor {
-    private static final Duration PROBE_PERIOD = Duration.ofMillis(20);
+    private static final long PROBE_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** Probes are scheduled this far ahead, or a growing queue would be measured ever more rarely. */
+    private static final long PROBE_HORIZON_NANOS = 4 * QueueDelay.TARGET_NANOS;
 
     private final EventLoop loop;
     private final QueueDelay queueDelay;
@@ -17,12 +20,14 @@ final class LoadMonitor {
     /** The longest wait in the transport's queues that was reported since the last probe. */
     private long transportDelayNanos;
 
+    private long lastDueNanos;
+
     LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos) {
         this.loop = loop;
         this.workerDelayNanos = workerDelayNanos;
         queueDelay = new QueueDelay(metrics.getGauge(
                 "gateway_queue_delay_milliseconds", "Minimum queueing delay of the last 100 ms; it shows overload"));
-        scheduleProbe();
+        scheduleProbes(loop.getMonotonicNanos());
     }
 
     long getGatewayDelayNanos() {
@@ -38,15 +43,18 @@ final class LoadMonitor {
         transportDelayNanos = Math.max(transportDelayNanos, delayNanos);
     }
 
-    private void scheduleProbe() {
-        long dueNanos = loop.getMonotonicNanos() + PROBE_PERIOD.toNanos();
-        loop.schedule(PROBE_PERIOD, () -> loop.execute(() -> finishProbe(dueNanos)));
+    private void scheduleProbes(long nowNanos) {
+        while (lastDueNanos < nowNanos + PROBE_HORIZON_NANOS) {
+            long dueNanos = Math.max(lastDueNanos, nowNanos) + PROBE_PERIOD_NANOS;
+            loop.schedule(Duration.ofNanos(dueNanos - nowNanos), () -> loop.execute(() -> finishProbe(dueNanos)));
+            lastDueNanos = dueNanos;
+        }
     }
 
     private void finishProbe(long dueNanos) {
         long nowNanos = loop.getMonotonicNanos();
         queueDelay.recordDelay(Math.max(0, nowNanos - dueNanos) + transportDelayNanos, nowNanos);
         transportDelayNanos = 0;
-        scheduleProbe();
+        scheduleProbes(nowNanos);
     }
 }

@@ -1,9 +1,13 @@
 package dev.wildhearth.gateway;
 
-import java.util.function.LongConsumer;
-
 /** The sending side of a player's connection. Its methods are called on the gateway's event loop, and never call back. */
 public interface PlayerConnection {
+    /** Receives the values that {@link #requestReceipt} has sent. */
+    interface ReceiptListener {
+        /** {@code waitNanos} is how long ago the receipt reached this gateway. */
+        void onReceipt(long value, long waitNanos);
+    }
+
     /** Limit on one frame from a client. */
     int MAX_CLIENT_FRAME_BYTES = 128 << 10;
 
@@ -16,7 +20,7 @@ public interface PlayerConnection {
     }
 
     /** Returns false if the transport has no receipts. Otherwise {@code listener} gets them, on the event loop. */
-    default boolean trySubscribeToReceipts(LongConsumer listener) {
+    default boolean trySubscribeToReceipts(ReceiptListener listener) {
         return false;
     }
 
@@ -26,6 +30,11 @@ public interface PlayerConnection {
     /** Returns whether the thread that writes this connection and others is behind. */
     default boolean isWriterSaturated() {
         return false;
+    }
+
+    /** Returns how long input currently waits for the event loop, plus how long output waits for its thread. */
+    default long getTransportDelayNanos() {
+        return 0;
     }
 
     /** Identifies the client's network. Work without a token is shared fairly among these values. */

@@ -32,6 +32,10 @@ final class FakeWorker {
     boolean isStalled;
 
     int extraCost;
+
+    /** Reported as the standing queue, and as the wait of each edit. */
+    int queueDelayMicros;
+
     Duration replyDelay = Duration.ZERO;
 
     private final FakeLog log;
@@ -57,7 +61,9 @@ final class FakeWorker {
                         message.requests().stream()
                                 .map(FakeWorker.this::runRequest)
                                 .toList(),
-                        BatchAdvice.NONE);
+                        BatchAdvice.NONE,
+                        false,
+                        queueDelayMicros);
                 if (replyDelay.isZero()) {
                     connection.send(replies);
                 } else {
@@ -126,7 +132,7 @@ final class FakeWorker {
                 edit.requestId(),
                 player.findOutcome(edit.sequenceNumber()).orElseThrow(),
                 log.getPosition(),
-                0,
+                queueDelayMicros,
                 extraCost);
     }
 }

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** The real SDK behind a {@link ShapedLink}. It measures its replies and its traffic, and checks what it is shown. */
@@ -171,7 +170,7 @@ final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, Client
 
     private final class GatewaySide implements PlayerConnection {
         private final Handler handler;
-        private LongConsumer receiptListener;
+        private ReceiptListener receiptListener;
 
         GatewaySide(Handler handler) {
             this.handler = handler;
@@ -189,7 +188,7 @@ final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, Client
         }
 
         @Override
-        public boolean trySubscribeToReceipts(LongConsumer listener) {
+        public boolean trySubscribeToReceipts(ReceiptListener listener) {
             receiptListener = listener;
             return hasReceipts;
         }
@@ -199,7 +198,7 @@ final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, Client
             link.sendDown(0, () -> {
                 if (fixture.simulation.getRandom().nextDouble() < receiptProbability) {
                     receiptCount++;
-                    link.sendUp(() -> receiptListener.accept(value));
+                    link.sendUp(() -> receiptListener.onReceipt(value, 0));
                 }
             });
         }

@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.runtime.QueueDelay;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.SessionLeases;
@@ -41,6 +42,9 @@ final class WorkerSession implements SliceListener {
     private final EditRouter router;
     private final ChunkLookahead lookahead;
 
+    /** Since the last load report. */
+    private boolean isOverloaded;
+
     WorkerSession(WorkerContext worker, BlockUpdateTimer updateTimer, RolloutFollower rollout, SessionId sessionId) {
         this.sessionId = sessionId;
         this.rollout = rollout;
@@ -71,7 +75,7 @@ final class WorkerSession implements SliceListener {
     void admitUndoRequest(UndoProtocol.Request request, Consumer<UndoProtocol.Reply> responder) {
         switch (request) {
             case UndoProtocol.RunStep(UndoStep step) ->
-                scheduler.scheduleEdit(new UndoTask(rules, pipeline, step, responder), PendingEdit.Priority.LARGE);
+                scheduler.scheduleEdit(new UndoTask(rules, pipeline, step, responder), PendingEdit.WorkClass.LARGE);
             case UndoProtocol.ReadContent() ->
                 responder.accept(new UndoProtocol.Content(
                         PlayerReply.Content.of(rules.getEngine().getContent())));
@@ -80,7 +84,7 @@ final class WorkerSession implements SliceListener {
 
     void runTick() {
         long nowNanos = worker.loop().getMonotonicNanos();
-        largeEdits.finishTick(scheduler.hasBacklog());
+        isOverloaded |= scheduler.getQueueDelayNanos() > QueueDelay.TARGET_NANOS / 2;
         lookahead.onTick();
         try {
             players.scheduleDeferredRequests();
@@ -95,7 +99,8 @@ final class WorkerSession implements SliceListener {
 
     /** Reports the load of the last {@code period} to the planner. */
     void reportLoad(Duration period) {
-        worker.lockSession().reportLoad(load.takeReport(period));
+        worker.lockSession().reportLoad(load.takeReport(period, isOverloaded));
+        isOverloaded = false;
         players.removeIdleBudgets(worker.loop().getMonotonicNanos());
     }
 

@@ -136,7 +136,8 @@ public class EditBenchmark extends Microbenchmark {
                 actor.position().getChunkId(),
                 false,
                 false,
-                true);
+                true,
+                PlayerRequest.Pace.ORDINARY);
     }
 
     private void runRequests(List<PlayerRequest> requests) {

@@ -194,7 +194,8 @@ final class BrokenAssemblies {
                         edit.anchorChunk(),
                         edit.isRedirected(),
                         edit.wasUnanswered(),
-                        edit.needsDeltas())
+                        edit.needsDeltas(),
+                        edit.pace())
                 : request;
     }
 

@@ -139,7 +139,8 @@ class BrokenLinkTest {
                     ResourceId.ofChunk(0, 0),
                     false,
                     false,
-                    false))));
+                    false,
+                    PlayerRequest.Pace.ORDINARY))));
             connection.send(EditProtocol.Requests.PING);
             cluster.runMillis(1500);
 

@@ -13,10 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Players without {@code admin}, who submit small edits at a given rate, whatever the results. Each edits its own chunk, and no rule rejects an edit. */
 final class OpenLoopLoad {
     private static final Duration MAX_GOODPUT_LATENCY = Duration.ofSeconds(1);
+    private static final int CHUNK_COUNT = SimulationSettings.WORLD_SIDE_CHUNKS * SimulationSettings.WORLD_SIDE_CHUNKS;
 
     /** The results so far of the edits that were submitted in one phase. */
     static final class Phase {
@@ -70,17 +72,26 @@ final class OpenLoopLoad {
     private final TestCluster cluster;
     private final List<Player> players = new ArrayList<>();
 
-    /** Logs the players in, evenly spread over the world and the gateways, and saves one edit of each. */
+    /** Spreads the players evenly over the world. */
     OpenLoopLoad(TestCluster cluster, int playerCount) {
+        this(
+                cluster,
+                playerCount,
+                0,
+                playerIndex -> TestCluster.createChunkPosition(
+                        playerIndex * (CHUNK_COUNT - 1) / playerCount, Town.BUILDING_HEIGHT));
+    }
+
+    /** Logs the players in, evenly spread over the gateways, and saves one edit of each. */
+    OpenLoopLoad(TestCluster cluster, int playerCount, int playerIdOffset, IntFunction<Position> selectPosition) {
         this.cluster = cluster;
-        int chunkCount = SimulationSettings.WORLD_SIDE_CHUNKS * SimulationSettings.WORLD_SIDE_CHUNKS;
         for (int playerIndex = 0; playerIndex < playerCount; playerIndex++) {
-            Position position =
-                    TestCluster.createChunkPosition(playerIndex * (chunkCount - 1) / playerCount, Town.BUILDING_HEIGHT);
+            Position position = selectPosition.apply(playerIndex);
             ClientSettings settings =
                     ClientSettings.DEFAULTS.withViewRadiusChunks(0).withInitialGatewayIndex(playerIndex % 2);
             var player = new Player(
-                    cluster.startClient(PlayerTransport.FIRST_TELEPORTING_PLAYER_ID + playerIndex, settings),
+                    cluster.startClient(
+                            PlayerTransport.FIRST_TELEPORTING_PLAYER_ID + playerIdOffset + playerIndex, settings),
                     Actions.triggerExplosion(List.of(position), 1));
             player.client().getSdk().moveTo(position);
             cluster.saveEdit(player.client(), player.edit());
@@ -90,17 +101,16 @@ final class OpenLoopLoad {
 
     /** Runs the simulation for {@code duration} with Poisson arrivals. Results that arrive later still count for the phase. */
     Phase runPhase(double editsPerSecond, Duration duration) {
+        Phase phase = startPhase(editsPerSecond, duration);
+        cluster.simulation.runFor(duration);
+        return phase;
+    }
+
+    /** Like {@link #runPhase}, but the caller runs the simulation. */
+    Phase startPhase(double editsPerSecond, Duration duration) {
         var phase = new Phase(duration, players.size());
-        long endNanos = cluster.simulation.getNowNanos() + duration.toNanos();
-        while (true) {
-            long delayNanos = (long) (1e9 * cluster.simulation.getRandom().nextExponential() / editsPerSecond);
-            long remainingNanos = endNanos - cluster.simulation.getNowNanos();
-            cluster.simulation.runFor(Duration.ofNanos(Math.min(delayNanos, remainingNanos)));
-            if (delayNanos >= remainingNanos) {
-                return phase;
-            }
-            submitEdit(phase, cluster.simulation.getRandom().nextInt(players.size()));
-        }
+        scheduleArrival(phase, editsPerSecond, cluster.simulation.getNowNanos() + duration.toNanos());
+        return phase;
     }
 
     void waitUntilResolved() {
@@ -108,6 +118,16 @@ final class OpenLoopLoad {
                 () -> players.stream()
                         .allMatch(player -> player.client().getSdk().getPendingEditCount() == 0),
                 () -> "edits have no outcome");
+    }
+
+    private void scheduleArrival(Phase phase, double editsPerSecond, long endNanos) {
+        long delayNanos = (long) (1e9 * cluster.simulation.getRandom().nextExponential() / editsPerSecond);
+        if (cluster.simulation.getNowNanos() + delayNanos < endNanos) {
+            cluster.simulation.schedule(Duration.ofNanos(delayNanos), () -> {
+                submitEdit(phase, cluster.simulation.getRandom().nextInt(players.size()));
+                scheduleArrival(phase, editsPerSecond, endNanos);
+            });
+        }
     }
 
     private void submitEdit(Phase phase, int playerIndex) {

@@ -8,10 +8,12 @@ import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.protocol.QueryReply;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.worker.context.WorkerSettings;
@@ -37,6 +39,7 @@ class SlowRuleTest {
 
     private boolean isDeclarationSlow;
     private long clockOffsetNanos;
+    private long nextPauseNanos;
     private int consecutiveCallCount;
     private int maxConsecutiveCallCount;
     private final TestCluster cluster = new TestCluster(
@@ -80,6 +83,24 @@ class SlowRuleTest {
 
         assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
         assertThat(maxConsecutiveCallCount).isBetween(1, MAX_CONSECUTIVE_CALL_COUNT);
+    }
+
+    /** A pause of the process looks like one slow call. */
+    @Test
+    void chargesPlayerOnlyForRepeatedSlowQueries() {
+        PlayerClient player = cluster.logIn(PlayerTransport.FIRST_ORDINARY_PLAYER_ID);
+        nextPauseNanos = Duration.ofSeconds(1).toNanos();
+        runQuery(player);
+        cluster.runMillis(2000);
+
+        assertThat(runQuery(player)).isEqualTo(QueryReply.Status.ANSWERED);
+        assertThat(runQuery(player)).isEqualTo(QueryReply.Status.UNAVAILABLE);
+    }
+
+    private QueryReply.Status runQuery(PlayerClient player) {
+        var reply = player.getSdk().queryAsync(RULE_ID, ByteString.copyFrom(PluginAssembly.encodePayload(0)));
+        cluster.waitUntil(reply::isDone);
+        return reply.join().getStatus();
     }
 
     private NodeContext addClockOffset(NodeContext node) {
@@ -131,7 +152,8 @@ class SlowRuleTest {
                 getContext().loop().schedule(Duration.ZERO, () -> consecutiveCallCount = 0);
             }
             maxConsecutiveCallCount = Math.max(maxConsecutiveCallCount, consecutiveCallCount);
-            clockOffsetNanos += CALL_NANOS;
+            clockOffsetNanos += CALL_NANOS + nextPauseNanos;
+            nextPauseNanos = 0;
         }
     }
 }

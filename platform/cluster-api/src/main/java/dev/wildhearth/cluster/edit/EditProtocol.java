@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.edit;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.world.Outcome;
 import java.util.List;
 import java.util.Set;
 
@@ -12,7 +13,10 @@ import java.util.Set;
  */
 public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL = new Protocol<>(
-            "edit", 14, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
+            "edit", 15, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
+
+    /** The outcome of an edit that a worker has shed for lack of time or memory. */
+    public static final Outcome OVERLOADED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {

@@ -67,12 +67,23 @@ public sealed interface PlayerRequest {
             ResourceId anchorChunk,
             boolean isRedirected,
             boolean wasUnanswered,
-            boolean needsDeltas)
+            boolean needsDeltas,
+            Pace pace)
             implements PlayerRequest {
         @Override
         public long playerId() {
             return actor.playerId();
         }
+    }
+
+    /** What the gateway knows of an edit's claim on an overloaded worker. */
+    enum Pace {
+        /** Within the rate of an ordinary player. */
+        ORDINARY,
+        /** Above that rate, so the edit does not delay ordinary ones. */
+        BULK,
+        /** The edit has waited too long for a credit, and is shed if it is large. */
+        OVERDUE
     }
 
     /** Asks whether the transmission {@code requestId}, which has no reply yet, is still in progress at the worker. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestsCodec implements Codec<EditProtocol.Requests> {
     private static final Codec<PlayerRequest> REQUEST_CODEC = Codecs.derive(PlayerRequest.class);
     private static final Codec<Preconditions> PRECONDITIONS_CODEC = Codecs.derive(Preconditions.class);
+    private static final Codec<PlayerRequest.Pace> PACE_CODEC = Codecs.derive(PlayerRequest.Pace.class);
 
     @Override
     public void write(ByteWriter writer, EditProtocol.Requests message) {
@@ -58,6 +59,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
         writer.writeBoolean(edit.isRedirected());
         writer.writeBoolean(edit.wasUnanswered());
         writer.writeBoolean(edit.needsDeltas());
+        PACE_CODEC.write(writer, edit.pace());
     }
 
     private static PlayerRequest readAbbreviatedEdit(ByteReader reader, @Nullable PlayerRequest previous) {
@@ -76,6 +78,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
                 new ResourceId(reader.readLong()),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                PACE_CODEC.read(reader));
     }
 }

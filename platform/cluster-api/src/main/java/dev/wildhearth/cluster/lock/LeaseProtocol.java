@@ -13,7 +13,7 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent") // Batches are immutable primitive arrays, and are never compared.
 public final class LeaseProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-lease", 5, Request.class, Response.class, Role.WORKER);
+            LeaderMessage.createProtocol("lock-lease", 6, Request.class, Response.class, Role.WORKER);
     public static final int MAX_BATCH_REQUESTS = 2048;
     public static final int MAX_UNAPPLIED_BATCHES = 16;
 

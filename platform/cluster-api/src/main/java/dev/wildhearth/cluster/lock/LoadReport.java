@@ -9,6 +9,7 @@ import java.util.List;
  * @param editCount all edits, where a large one counts as several
  * @param distantAreaCount the areas that edits used and that are not adjacent to their anchor, summed over the edits
  * @param queuedRequestCount players' requests that have not run at the end of the period
+ * @param isOverloaded whether the worker's queueing delay has approached its target during the period
  * @param areas edits by the area of their anchor chunk, counting a player's on admission; may omit nearly idle areas
  * @param links edits that used chunks of two areas, whether or not both are on this worker
  */
@@ -17,6 +18,7 @@ public record LoadReport(
         int editCount,
         int distantAreaCount,
         int queuedRequestCount,
+        boolean isOverloaded,
         List<AreaLoad> areas,
         List<AreaLink> links) {
     /** Edits anchored in one area. */

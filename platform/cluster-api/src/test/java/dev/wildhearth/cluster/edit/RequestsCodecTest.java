@@ -57,6 +57,7 @@ class RequestsCodecTest {
                 ResourceId.ofChunk(number, 7),
                 number == 2,
                 number % 2 == 1,
-                number == 1);
+                number == 1,
+                List.of(PlayerRequest.Pace.values()).get(number % 3));
     }
 }

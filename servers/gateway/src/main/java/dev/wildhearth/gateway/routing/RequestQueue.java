@@ -45,6 +45,9 @@ public final class RequestQueue {
     /** The next increase of a full window without progress. It doubles until a retry, so few requests are refused. */
     private int windowIncrement = 1;
 
+    /** A second limit on {@code sent}, which overload lowers. */
+    private int creditCount = Integer.MAX_VALUE;
+
     RequestQueue(RequestRouter router) {
         this.router = router;
     }
@@ -54,6 +57,20 @@ public final class RequestQueue {
         router.registerRequest(request);
         unsent.addLast(request);
         sendRequests();
+    }
+
+    public int getSentCount() {
+        return sent.size();
+    }
+
+    /** Returns the queueing delay of the worker that had the latest requests. */
+    public long getWorkerDelayNanos() {
+        return worker == null ? 0 : worker.getQueueDelayNanos();
+    }
+
+    /** Limits the requests at workers. A higher limit takes effect at the next reply. */
+    public void setCreditCount(int requestCount) {
+        creditCount = requestCount;
     }
 
     /** Abandons all requests. Those that were sent may still run. */
@@ -135,7 +152,7 @@ public final class RequestQueue {
     }
 
     private void sendRequests() {
-        while (backoffTimer == null && !unsent.isEmpty() && sent.size() < windowSize) {
+        while (backoffTimer == null && !unsent.isEmpty() && sent.size() < Math.min(windowSize, creditCount)) {
             WorkerLink target = router.selectWorker(unsent.getFirst().anchorChunk);
             if (target == null || (!sent.isEmpty() && !target.equals(worker))) {
                 return;

@@ -33,6 +33,11 @@ final class OutputQueue {
     /** Confined to the one thread that submits tasks. */
     private long taskCount;
 
+    /** Whether the last slice left tasks, and when it ended. Confined to the I/O thread. */
+    private boolean hasBacklog;
+
+    private long sliceEndNanos;
+
     OutputQueue(EventExecutor ioThread) {
         this.ioThread = ioThread;
     }
@@ -51,10 +56,12 @@ final class OutputQueue {
 
     private void runTimeSlice() {
         long startNanos = System.nanoTime();
+        // A backlog gets as much time as the reads took, or much input would starve the replies that reduce it.
+        long sliceNanos = Math.max(TIME_SLICE_NANOS, hasBacklog ? startNanos - sliceEndNanos : 0);
         try {
             for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
                 entry.task().run();
-                if (System.nanoTime() - startNanos >= TIME_SLICE_NANOS) {
+                if (System.nanoTime() - startNanos >= sliceNanos) {
                     break;
                 }
             }
@@ -62,7 +69,9 @@ final class OutputQueue {
             LOG.error("output task failed", e);
         }
         isRunScheduled.set(false);
-        if (!entries.isEmpty() && isRunScheduled.compareAndSet(false, true)) {
+        hasBacklog = !entries.isEmpty();
+        sliceEndNanos = System.nanoTime();
+        if (hasBacklog && isRunScheduled.compareAndSet(false, true)) {
             // Unlike a submitted task, a scheduled one waits for the next poll.
             var _ = ioThread.schedule(this::runTimeSlice, 0, TimeUnit.NANOSECONDS);
         }

@@ -16,15 +16,20 @@ final class ThreadBridge {
 
     private final io.netty.channel.EventLoop ioThread;
     private final EventLoop logicLoop;
+    private final InputQueue inputQueue;
     private final OutputQueue outputQueue;
 
     /** The cost of the batches that the I/O thread has received and not finished. */
     private final AtomicInteger queuedCost = new AtomicInteger();
 
-    /** Confined to the I/O thread, like {@code logicTasks}. */
+    /** Confined to the I/O thread, like the next two fields. */
     private final ByteBuffer ciphertext = ByteBuffer.allocateDirect(2 * OutputBatch.CAPACITY_BYTES);
 
-    private List<Runnable> logicTasks = new ArrayList<>();
+    private final List<Runnable> controlTasks = new ArrayList<>();
+    private List<Runnable> ordinaryTasks = new ArrayList<>();
+
+    /** How long the latest batch waited for the I/O thread. */
+    private volatile long outputDelayNanos;
 
     /** Confined to the event loop, like {@code urgentBatch}. */
     private @Nullable OutputBatch ordinaryBatch;
@@ -34,6 +39,7 @@ final class ThreadBridge {
     ThreadBridge(io.netty.channel.EventLoop ioThread, EventLoop logicLoop) {
         this.ioThread = ioThread;
         this.logicLoop = logicLoop;
+        inputQueue = new InputQueue(logicLoop, System::nanoTime);
         outputQueue = new OutputQueue(ioThread);
     }
 
@@ -42,15 +48,27 @@ final class ThreadBridge {
         return ioThread.register(channel);
     }
 
-    /** Called on the I/O thread. */
-    void submitToLogicLoop(Runnable task) {
+    /**
+     * Called on the I/O thread.
+     *
+     * @param isControl lets the task overtake those for which it is false
+     */
+    void submitToLogicLoop(Runnable task, boolean isControl) {
         if (!ioThread.inEventLoop()) {
             throw new IllegalStateException("input must arrive on the I/O thread: thread=" + Thread.currentThread());
         }
-        if (logicTasks.isEmpty()) {
+        if (!hasLogicTasks()) {
             ioThread.execute(this::transferLogicTasks);
         }
-        logicTasks.add(task);
+        (isControl ? controlTasks : ordinaryTasks).add(task);
+    }
+
+    long getInputDelayNanos() {
+        return inputQueue.getDelayNanos();
+    }
+
+    long getOutputDelayNanos() {
+        return outputDelayNanos;
     }
 
     boolean isSaturated() {
@@ -99,11 +117,13 @@ final class ThreadBridge {
                 batch.trimBuffer();
             }
             queuedCost.addAndGet(batch.estimateCost());
-            outputQueue.submitTask(() -> writeBatch(batch), isUrgent);
+            long submitNanos = System.nanoTime();
+            outputQueue.submitTask(() -> writeBatch(batch, submitNanos), isUrgent);
         }
     }
 
-    private void writeBatch(OutputBatch batch) {
+    private void writeBatch(OutputBatch batch, long submitNanos) {
+        outputDelayNanos = System.nanoTime() - submitNanos;
         // The input that this wake-up has read does not wait for the writes.
         transferLogicTasks();
         int cost = batch.estimateCost();
@@ -112,10 +132,14 @@ final class ThreadBridge {
     }
 
     private void transferLogicTasks() {
-        if (!logicTasks.isEmpty()) {
-            List<Runnable> tasks = logicTasks;
-            logicTasks = new ArrayList<>();
-            logicLoop.execute(() -> tasks.forEach(Runnable::run));
+        if (hasLogicTasks()) {
+            inputQueue.addTasks(controlTasks, ordinaryTasks);
+            controlTasks.clear();
+            ordinaryTasks = new ArrayList<>();
         }
+    }
+
+    private boolean hasLogicTasks() {
+        return !controlTasks.isEmpty() || !ordinaryTasks.isEmpty();
     }
 }

@@ -3,7 +3,9 @@ package dev.wildhearth.gateway.websocket;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.PlayerConnection;
+import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.QueueDelay;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -18,9 +20,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.Han
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     private static final int READ_WINDOW_BYTES = 128 << 10;
 
     private static final int FRAME_OVERHEAD_BYTES = 128;
+
+    private static final byte[] PING_FRAME =
+            ClientFrame.newBuilder().setPing(true).build().toByteArray();
 
     private final Channel channel;
     private final String sourceAddress;
@@ -59,6 +64,13 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     private @Nullable List<byte[]> earlyFrames = new ArrayList<>();
 
     private int windowBytes;
+
+    /** Only the I/O thread uses it. */
+    private long submittedFrameCount;
+
+    /** How many of the {@code submittedFrameCount} the event loop has taken. Only that loop writes it. */
+    private volatile long takenFrameCount;
+
     private volatile boolean isHandshakeComplete;
 
     WebSocketConnection(
@@ -90,8 +102,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     }
 
     @Override
-    public boolean trySubscribeToReceipts(LongConsumer listener) {
-        guard.setPongListener(value -> bridge.submitToLogicLoop(() -> listener.accept(value)));
+    public boolean trySubscribeToReceipts(ReceiptListener listener) {
+        guard.setPongListener(value -> {
+            long arrivalNanos = System.nanoTime();
+            bridge.submitToLogicLoop(() -> listener.onReceipt(value, System.nanoTime() - arrivalNanos), true);
+        });
         return true;
     }
 
@@ -110,6 +125,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     @Override
     public boolean isWriterSaturated() {
         return bridge.isSaturated();
+    }
+
+    @Override
+    public long getTransportDelayNanos() {
+        return bridge.getInputDelayNanos() + bridge.getOutputDelayNanos();
     }
 
     @Override
@@ -182,7 +202,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (earlyFrames == null) {
-            bridge.submitToLogicLoop(() -> requireNonNull(handler).onClose());
+            // Under overload the close overtakes the connection's own frames, which the handler then discards.
+            boolean isControl = !hasQueuedFrames() || bridge.getInputDelayNanos() > QueueDelay.TARGET_NANOS;
+            bridge.submitToLogicLoop(() -> requireNonNull(handler).onClose(), isControl);
         }
     }
 
@@ -200,10 +222,14 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
         if (channel.isActive()) {
             List<byte[]> frames = requireNonNull(earlyFrames);
             earlyFrames = null;
-            bridge.submitToLogicLoop(() -> handler = acceptor.apply(this));
+            bridge.submitToLogicLoop(() -> handler = acceptor.apply(this), true);
             channel.config().setAutoRead(true);
             frames.forEach(this::deliverFrame);
         }
+    }
+
+    private boolean hasQueuedFrames() {
+        return takenFrameCount < submittedFrameCount;
     }
 
     private void deliverFrame(byte[] frame) {
@@ -212,13 +238,21 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
             channel.config().setAutoRead(false);
             return;
         }
-        bridge.submitToLogicLoop(() -> requireNonNull(handler).onMessage(frame));
+        // A pong confirms the connection's earlier frames, so a ping overtakes only those of other connections.
+        boolean isControl = submittedFrameCount == 0 || (Arrays.equals(frame, PING_FRAME) && !hasQueuedFrames());
+        long frameNumber = ++submittedFrameCount;
+        bridge.submitToLogicLoop(
+                () -> {
+                    takenFrameCount = frameNumber;
+                    requireNonNull(handler).onMessage(frame);
+                },
+                isControl);
         windowBytes += frame.length + FRAME_OVERHEAD_BYTES;
         if (windowBytes >= READ_WINDOW_BYTES) {
             windowBytes = 0;
             channel.config().setAutoRead(false);
             bridge.submitToLogicLoop(
-                    () -> bridge.submitToIoThread(() -> channel.config().setAutoRead(true)));
+                    () -> bridge.submitToIoThread(() -> channel.config().setAutoRead(true)), false);
         }
     }
 }

@@ -98,6 +98,7 @@ class WorkerLinkTest {
                 ResourceId.ofChunk(0, 0),
                 false,
                 false,
-                false);
+                false,
+                PlayerRequest.Pace.ORDINARY);
     }
 }

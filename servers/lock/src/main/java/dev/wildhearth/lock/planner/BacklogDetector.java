@@ -22,9 +22,10 @@ final class BacklogDetector {
         this.statistics = statistics;
     }
 
-    /** A worker has a backlog if more requests are queued than it ran in the report's period. */
+    /** A worker has a backlog if more requests are queued than it ran in the report's period, or credits keep its queue short. */
     void recordLoad(NodeId worker, LoadReport report, long nowNanos) {
-        if (report.queuedRequestCount() >= Math.max(MIN_QUEUED_REQUEST_COUNT, report.editCount())) {
+        if (report.isOverloaded()
+                || report.queuedRequestCount() >= Math.max(MIN_QUEUED_REQUEST_COUNT, report.editCount())) {
             expiryNanosByWorker.put(worker, nowNanos + RETENTION_NANOS);
         }
     }

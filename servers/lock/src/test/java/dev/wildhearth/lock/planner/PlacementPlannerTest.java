@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementPlannerTest {
     private final PlannerFixture fixture = new PlannerFixture(12, 6325);
@@ -167,12 +169,14 @@ class PlacementPlannerTest {
         }
     }
 
-    @Test
-    void movesNoRegionWhileAllWorkersHaveBacklog() {
+    @ParameterizedTest
+    @CsvSource({"40000, false", "0, true"})
+    void movesNoRegionWhileAllWorkersHaveBacklog(int queuedCount, boolean isOverloaded) {
         fixture.addHomes(2500, 6325);
         fixture.runSeconds(40);
         var regions = fixture.regions;
-        fixture.listedWorkers.forEach(worker -> fixture.queuedRequestCounts.put(worker, 40_000));
+        fixture.listedWorkers.forEach(worker -> fixture.queuedRequestCounts.put(worker, queuedCount));
+        fixture.areWorkersOverloaded = isOverloaded;
 
         // A full queue admits only as many requests as the worker runs.
         NodeId stalledWorker = fixture.listedWorkers.getFirst();

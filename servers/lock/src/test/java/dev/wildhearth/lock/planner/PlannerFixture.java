@@ -28,6 +28,7 @@ final class PlannerFixture {
     final Map<AreaId, AreaOverride> overrides = new LinkedHashMap<>();
     final Map<SessionId, WorkerSession> sessions = new LinkedHashMap<>();
     final Map<NodeId, Integer> queuedRequestCounts = new TreeMap<>();
+    boolean areWorkersOverloaded;
     double distantAreasPerEdit;
 
     /** The fraction of distant chunks that their owners use too. */
@@ -183,6 +184,7 @@ final class PlannerFixture {
                             editCount,
                             distantAreaCount,
                             queuedRequestCounts.getOrDefault(worker, 0),
+                            areWorkersOverloaded,
                             workerLoads,
                             links.getOrDefault(worker, List.of())),
                     nowNanos);

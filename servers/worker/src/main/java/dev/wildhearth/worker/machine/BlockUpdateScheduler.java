@@ -139,7 +139,8 @@ public final class BlockUpdateScheduler implements BlockUpdateTimer {
             return false;
         }
         session.scheduler()
-                .scheduleEdit(new ChunkVisit(worker, session, this, chunkId, isIsolated), PendingEdit.Priority.MACHINE);
+                .scheduleEdit(
+                        new ChunkVisit(worker, session, this, chunkId, isIsolated), PendingEdit.WorkClass.MACHINE);
         return true;
     }
 

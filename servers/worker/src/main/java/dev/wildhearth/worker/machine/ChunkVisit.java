@@ -75,7 +75,7 @@ final class ChunkVisit extends PendingEdit {
         }
         for (Mutation.SetBlockUpdate due : dueUpdates) {
             BlockUpdate update = context.rules().getEngine().prepareBlockUpdate(chunk, due.blockIndex());
-            context.scheduler().scheduleEdit(new BlockUpdateStep(this, update, isIsolated), Priority.MACHINE);
+            context.scheduler().scheduleEdit(new BlockUpdateStep(this, update, isIsolated), WorkClass.MACHINE);
         }
         return true;
     }

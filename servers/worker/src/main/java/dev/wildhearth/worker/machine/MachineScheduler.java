@@ -107,7 +107,7 @@ public final class MachineScheduler {
         } else {
             machine.hasPendingStep = true;
             var step = new MachineStep(worker, session, suspensions, machine, dueTick, clock.getStartNanos(dueTick));
-            session.scheduler().scheduleEdit(step, PendingEdit.Priority.MACHINE);
+            session.scheduler().scheduleEdit(step, PendingEdit.WorkClass.MACHINE);
         }
         if (skippedCount > 0) {
             worker.metrics().getMachineMetrics(machine.label).skipped().add(skippedCount);

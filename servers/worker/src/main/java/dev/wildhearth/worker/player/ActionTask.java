@@ -66,14 +66,14 @@ final class ActionTask extends PlayerTask {
     }
 
     @Override
-    Priority getPriority() {
-        return admission.selectPriority(action);
+    WorkClass getWorkClass() {
+        return admission.selectWorkClass(action);
     }
 
     @Override
-    protected Priority getResumptionPriority() {
+    protected WorkClass getResumptionClass() {
         // Hundreds of large edits can wait for one lease, and must not then run ahead of all small ones.
-        return getPriority().isLarge() ? Priority.LARGE : Priority.RESUMED;
+        return getWorkClass() == WorkClass.LARGE ? WorkClass.LARGE : WorkClass.RESUMED;
     }
 
     /** Behind an expired edit the deadline counts from the arrival, so that a backlog's deadlines do not add up. */

@@ -1,12 +1,15 @@
 package dev.wildhearth.worker.player;
 
+import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.PlayerRequest.Pace;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.routing.EditRouter;
+import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.PendingEdit;
-import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Decides on which worker an action runs, in which class of work, and whether it runs at all. */
@@ -14,13 +17,26 @@ final class AdmissionPolicy {
     /** Bounds the leases that one player's backlog requests before any of its cost is charged. */
     private static final int MAX_EARLY_RESOURCE_COUNT = 16;
 
+    /**
+     * A shorter burst of large edits loses nothing. Small ones are never shed, because recording that one has expired
+     * costs as much as running it. See journal/design/overload.md.
+     */
+    private static final long MIN_SHEDDING_BACKLOG_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final WorkerContext worker;
+    private final EditScheduler scheduler;
     private final EditRouter router;
     private final LargeEditLimiter largeEdits;
     private final PlayerBudgets budgets;
 
-    AdmissionPolicy(WorkerContext worker, EditRouter router, LargeEditLimiter largeEdits, PlayerBudgets budgets) {
+    AdmissionPolicy(
+            WorkerContext worker,
+            EditScheduler scheduler,
+            EditRouter router,
+            LargeEditLimiter largeEdits,
+            PlayerBudgets budgets) {
         this.worker = worker;
+        this.scheduler = scheduler;
         this.router = router;
         this.largeEdits = largeEdits;
         this.budgets = budgets;
@@ -59,28 +75,33 @@ final class AdmissionPolicy {
         router.recordQueueChange(action.request, countChange);
     }
 
-    PendingEdit.Priority selectPriority(Action action) {
-        if (largeEdits.isLargeAction(action.request.actionId())) {
-            return action.isInHotArea ? PendingEdit.Priority.LARGE_HOT_AREA : PendingEdit.Priority.LARGE;
+    /** An overdue edit is not large, because it is shed. */
+    PendingEdit.WorkClass selectWorkClass(Action action) {
+        Pace pace = action.request.pace();
+        if (pace != Pace.OVERDUE && largeEdits.isLargeAction(action.request.actionId())) {
+            return PendingEdit.WorkClass.LARGE;
         }
-        return action.isInHotArea ? PendingEdit.Priority.HOT_AREA : PendingEdit.Priority.PLAYER;
+        return pace == Pace.ORDINARY ? PendingEdit.WorkClass.PLAYER : PendingEdit.WorkClass.BULK;
     }
 
     /** Returns the outcome of an action that is over its player's budget or is shed. */
     @Nullable
     Outcome findRefusal(Action action) {
         // Most edits cannot be refused, and reading the clock costs 1% of an edit.
-        if (!budgets.hasCharges(action.request.playerId()) && !largeEdits.isOverloaded()) {
-            return null;
-        }
-        long nowNanos = worker.loop().getMonotonicNanos();
-        Outcome refusal = budgets.findRefusal(action.request.playerId(), nowNanos);
-        if (refusal == null
-                && largeEdits.isOverloaded()
-                && largeEdits.isSheddable(action.request.actionId(), nowNanos - action.arrivalNanos)) {
+        long playerId = action.request.playerId();
+        Outcome refusal = budgets.hasCharges(playerId)
+                ? budgets.findRefusal(playerId, worker.loop().getMonotonicNanos())
+                : null;
+        if (refusal == null && isOverdue(action) && largeEdits.isLargeAction(action.request.actionId())) {
             worker.metrics().shedEdits.increment();
-            return Refusals.OVERLOADED;
+            return EditProtocol.OVERLOADED;
         }
         return refusal;
+    }
+
+    private boolean isOverdue(Action action) {
+        return action.request.pace() == Pace.OVERDUE
+                || (scheduler.getLargeBacklogNanos() >= MIN_SHEDDING_BACKLOG_NANOS
+                        && worker.loop().getMonotonicNanos() - action.arrivalNanos > MIN_SHEDDING_BACKLOG_NANOS / 2);
     }
 }

@@ -2,7 +2,6 @@ package dev.wildhearth.worker.player;
 
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.world.Actor;
-import java.time.Duration;
 
 /** What one edit has used. Its unit is one plain edit, which the gateway charges before it knows anything else. */
 final class EditCost {
@@ -13,10 +12,6 @@ final class EditCost {
 
     private static final int LOADED_BYTES_PER_COST = 32 << 10;
     private static final int WRITTEN_BYTES_PER_COST = 1 << 10;
-    private static final long RULE_NANOS_PER_COST = 500_000;
-
-    /** A longer run has included a pause of the process. */
-    private static final long MAX_RULE_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A player who may edit distant chunks needs many more leases and loads than one who walks. */
     private static final int REMOTE_DIVISOR = 16;
@@ -54,7 +49,7 @@ final class EditCost {
         return (int) (cost != 0 && actor.hasPermission(Actor.REMOTE_PERMISSION) ? cost / REMOTE_DIVISOR : cost);
     }
 
-    int computeTimeCost() {
-        return (int) (Math.min(ruleNanos, MAX_RULE_NANOS) / RULE_NANOS_PER_COST);
+    long getRuleNanos() {
+        return ruleNanos;
     }
 }

@@ -58,9 +58,7 @@ final class PlayerQueues implements PlayerTask.Backlog {
                         : tryMergeResend(queue, edit))) {
             return;
         }
-        int limit = worker.settings().maxQueuedRequests();
-        // A crowd can fill only half of the queue, which leaves room for the rest of the world.
-        if (queuedCount >= (task.isInHotArea() ? limit / 2 : limit)) {
+        if (queuedCount >= worker.settings().maxQueuedRequests()) {
             task.onAborted();
             return;
         }
@@ -84,7 +82,7 @@ final class PlayerQueues implements PlayerTask.Backlog {
 
     void scheduleDeferredRequests() {
         for (PlayerTask task = deferredRequests.poll(); task != null; task = deferredRequests.poll()) {
-            scheduler.scheduleEdit(task, task.getPriority());
+            scheduler.scheduleEdit(task, task.getWorkClass());
         }
     }
 
@@ -116,14 +114,10 @@ final class PlayerQueues implements PlayerTask.Backlog {
             return;
         }
         PlayerTask successor = queue.getFirst();
-        boolean mustYield = false;
-        if (predecessor instanceof ActionTask previous) {
-            mustYield = previous.action.cost.computeTimeCost() > 0;
-            if (successor instanceof ActionTask next) {
-                next.onDequeued(previous);
-            }
+        if (predecessor instanceof ActionTask previous && successor instanceof ActionTask next) {
+            next.onDequeued(previous);
         }
-        scheduler.scheduleSuccessor(successor, successor.getPriority(), mustYield);
+        scheduler.scheduleSuccessor(successor, successor.getWorkClass());
     }
 
     /** Loads the player's next requests and their resources into the CPU cache, which they left while queued. */

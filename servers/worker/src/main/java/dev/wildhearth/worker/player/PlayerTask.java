@@ -71,8 +71,8 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
         return false;
     }
 
-    Priority getPriority() {
-        return Priority.PLAYER;
+    WorkClass getWorkClass() {
+        return WorkClass.CONNECTION;
     }
 
     void sendRedirect(ResourceId chunkId) {

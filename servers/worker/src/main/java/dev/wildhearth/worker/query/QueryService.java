@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.worker.context.RuleTimeCharges;
 import dev.wildhearth.worker.context.WorkerContext;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -21,8 +22,12 @@ public final class QueryService {
 
     private static final long MAX_LOADED_BYTES = 32 << 20;
 
+    /** This much rule time costs as much as a plain query. */
+    private static final long RULE_NANOS_PER_COST_UNIT = 1_000_000;
+
     final WorkerContext worker;
     final QueryRunQueue runQueue;
+    final RuleTimeCharges timeCharges = new RuleTimeCharges(RULE_NANOS_PER_COST_UNIT);
 
     private final Map<QueryProtocol.Status, Metrics.Counter> counters = new EnumMap<>(QueryProtocol.Status.class);
     private final int[] readCounts;

@@ -27,7 +27,6 @@ final class QueryTask implements Environment {
     private static final int READS_PER_COST_UNIT = 4;
     private static final int READ_BYTES_PER_COST_UNIT = 32 << 10;
     private static final int REPLY_BYTES_PER_COST_UNIT = 4 << 10;
-    private static final long RULE_NANOS_PER_COST_UNIT = 1_000_000;
 
     private final QueryService service;
     private final WorkerContext worker;
@@ -175,11 +174,11 @@ final class QueryTask implements Environment {
                 reason,
                 payload,
                 snapshot.getPosition(),
-                computeCost() + payload.length / REPLY_BYTES_PER_COST_UNIT));
+                chargeCost() + payload.length / REPLY_BYTES_PER_COST_UNIT));
     }
 
     private void failQuery(String reason) {
-        finishQuery(QueryProtocol.Response.createUnavailable(request.requestId(), reason, computeCost()));
+        finishQuery(QueryProtocol.Response.createUnavailable(request.requestId(), reason, chargeCost()));
     }
 
     private void finishQuery(QueryProtocol.Response response) {
@@ -190,9 +189,10 @@ final class QueryTask implements Environment {
         callback.accept(response);
     }
 
-    private int computeCost() {
+    private int chargeCost() {
         return (int) (readCount / READS_PER_COST_UNIT
                 + readBytes / READ_BYTES_PER_COST_UNIT
-                + ruleNanos / RULE_NANOS_PER_COST_UNIT);
+                + service.timeCharges.chargeRun(
+                        request.actor().playerId(), ruleNanos, worker.loop().getMonotonicNanos()));
     }
 }

@@ -81,7 +81,7 @@ public final class LoadTracker {
     }
 
     /** Returns the counts since the previous call. */
-    public LoadReport takeReport(Duration period) {
+    public LoadReport takeReport(Duration period, boolean isOverloaded) {
         var areas = new ArrayList<LoadReport.AreaLoad>();
         editCountsByArea.forEach((mortonCode, count) -> {
             if (count > 0) {
@@ -96,8 +96,8 @@ public final class LoadTracker {
                 links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count));
             }
         }
-        var report =
-                new LoadReport((int) period.toMillis(), editCount, distantAreaCount, queuedRequestCount, areas, links);
+        var report = new LoadReport(
+                (int) period.toMillis(), editCount, distantAreaCount, queuedRequestCount, isOverloaded, areas, links);
         editCountsByArea.clear();
         editCountsByPair.clear();
         pairs.clear();

@@ -17,6 +17,7 @@ final class BacklogMeter {
     private final QueueDelay queueDelay;
     private long peakWaitNanos;
     private long busyNanos;
+    private long largeBacklogNanos;
     private long lastSliceEndNanos;
 
     BacklogMeter(Metrics.Gauge millisGauge) {
@@ -27,15 +28,22 @@ final class BacklogMeter {
         return queueDelay.getDelayNanos();
     }
 
+    /** Returns for how long large edits have been waiting without a break. */
+    long getLargeBacklogNanos() {
+        return largeBacklogNanos;
+    }
+
     /** A player's edit leaves the run queue {@code waitNanos} after its arrival. */
     void recordWait(long waitNanos) {
         peakWaitNanos = Math.max(waitNanos, peakWaitNanos - peakWaitNanos / PEAK_DECAY_DIVISOR);
     }
 
-    /** {@code isBusy} is whether players' edits remain that wait only for this worker's capacity. */
-    void finishSlice(boolean isBusy, long nowNanos) {
-        if (isBusy) {
-            busyNanos += Math.min(nowNanos - lastSliceEndNanos, MAX_GAP_NANOS);
+    /** The flags say which kinds of players' edits remain that wait only for this worker's capacity. */
+    void finishSlice(boolean hasSmallEdits, boolean hasLargeEdits, long nowNanos) {
+        long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, MAX_GAP_NANOS);
+        largeBacklogNanos = hasLargeEdits ? largeBacklogNanos + elapsedNanos : 0;
+        if (hasSmallEdits || hasLargeEdits) {
+            busyNanos += elapsedNanos;
         } else {
             busyNanos = 0;
             peakWaitNanos = 0;

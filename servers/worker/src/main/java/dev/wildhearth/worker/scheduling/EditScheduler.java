@@ -43,16 +43,12 @@ public final class EditScheduler implements SessionLeases.Listener {
         return leases;
     }
 
-    public void scheduleEdit(PendingEdit edit, PendingEdit.Priority priority) {
-        runQueue.addEdit(edit, priority);
+    public void scheduleEdit(PendingEdit edit, PendingEdit.WorkClass workClass) {
+        runQueue.addEdit(edit, workClass);
     }
 
-    public void scheduleSuccessor(PendingEdit edit, PendingEdit.Priority priority, boolean mustYield) {
-        if (mustYield) {
-            runQueue.addEdit(edit, priority);
-        } else {
-            runQueue.addSuccessor(edit, priority);
-        }
+    public void scheduleSuccessor(PendingEdit edit, PendingEdit.WorkClass workClass) {
+        runQueue.addSuccessor(edit, workClass);
     }
 
     /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be released again. */
@@ -62,8 +58,9 @@ public final class EditScheduler implements SessionLeases.Listener {
         }
     }
 
-    public boolean hasBacklog() {
-        return runQueue.hasBacklog();
+    /** Returns for how long large edits have been waiting for this worker's capacity without a break. */
+    public long getLargeBacklogNanos() {
+        return backlog.getLargeBacklogNanos();
     }
 
     /** Returns this worker's {@link dev.wildhearth.runtime.QueueDelay}. */
@@ -105,7 +102,7 @@ public final class EditScheduler implements SessionLeases.Listener {
     @Override
     public void onLeaseChanged(Lease lease) {
         for (PendingEdit edit : waiters.takeWaiters(lease)) {
-            runQueue.addEdit(edit, edit.getResumptionPriority());
+            runQueue.addEdit(edit, edit.getResumptionClass());
         }
     }
 
@@ -187,7 +184,7 @@ public final class EditScheduler implements SessionLeases.Listener {
         }
         Lease awaitedLease = pinResources(edit);
         if (awaitedLease == null) {
-            runQueue.addEdit(edit, edit.getResumptionPriority());
+            runQueue.addEdit(edit, edit.getResumptionClass());
         } else {
             waiters.addWaiter(edit, awaitedLease);
         }
@@ -286,7 +283,7 @@ public final class EditScheduler implements SessionLeases.Listener {
     private void restartEdit(PendingEdit edit, int keptPinCount) {
         unpinFrom(edit, keptPinCount);
         edit.attemptStartNanos = worker.loop().getMonotonicNanos();
-        runQueue.addEdit(edit, edit.getResumptionPriority());
+        runQueue.addEdit(edit, edit.getResumptionClass());
     }
 
     private boolean expireIfOverdue(PendingEdit edit, long nowNanos) {

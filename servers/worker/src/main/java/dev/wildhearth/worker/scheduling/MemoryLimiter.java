@@ -1,5 +1,6 @@
 package dev.wildhearth.worker.scheduling;
 
+import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.context.WorkerLimits;
 import dev.wildhearth.worker.lease.Lease;
@@ -87,7 +88,7 @@ final class MemoryLimiter {
                 .toList();
         for (PendingEdit edit : edits) {
             boolean isLarge = isLarge(edit);
-            preemption.preemptEdit(edit, isLarge ? Refusals.OVERLOADED : null);
+            preemption.preemptEdit(edit, isLarge ? EditProtocol.OVERLOADED : null);
             if (isLarge && leases.getCache().tryMakeRoom()) {
                 return;
             }

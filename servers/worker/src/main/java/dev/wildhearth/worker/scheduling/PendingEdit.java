@@ -9,18 +9,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A player's request or a machine step, from its arrival until it has run or is aborted. */
 public abstract class PendingEdit {
-    /** Under overload, later classes wait for earlier ones. */
-    public enum Priority {
+    /** A class of work. Under overload, the classes that have work share the worker's time by their weights. */
+    public enum WorkClass {
         /** An edit that has waited and may hold pins. */
-        RESUMED,
-        PLAYER,
-        HOT_AREA,
-        LARGE,
-        LARGE_HOT_AREA,
-        MACHINE;
+        RESUMED(16),
+        /** Logins, logouts and bans. */
+        CONNECTION(4),
+        PLAYER(8),
+        /** Small edits above an ordinary player's rate. */
+        BULK(8),
+        LARGE(3),
+        MACHINE(1);
 
-        public boolean isLarge() {
-            return this == LARGE || this == LARGE_HOT_AREA;
+        final int weight;
+
+        WorkClass(int weight) {
+            this.weight = weight;
         }
     }
 
@@ -33,8 +37,9 @@ public abstract class PendingEdit {
 
     boolean isQueued;
 
-    /** The edits of the same player that ran before this one without yielding to other players. */
-    int predecessorCount;
+    /** The time of the same player's edits that ran before this one without yielding to other players. */
+    long usedTurnNanos;
+
     /** When the edit began to wait for resources; 0 if it never has. */
     long waitStartNanos;
 
@@ -71,8 +76,8 @@ public abstract class PendingEdit {
     protected abstract Object createFailureKey();
 
     /** Returns the class in which the edit continues after a wait. */
-    protected Priority getResumptionPriority() {
-        return Priority.RESUMED;
+    protected WorkClass getResumptionClass() {
+        return WorkClass.RESUMED;
     }
 
     /** Runs with all resources usable. Returns false, with nothing changed, if the resource set has changed. */

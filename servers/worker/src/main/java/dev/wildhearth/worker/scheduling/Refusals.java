@@ -5,7 +5,6 @@ import dev.wildhearth.world.Outcome;
 /** The outcomes of edits whose rules do not run. */
 public final class Refusals {
     public static final Outcome UNAVAILABLE = new Outcome(Outcome.Status.EXPIRED, "resources were unavailable");
-    public static final Outcome OVERLOADED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
     public static final Outcome PAST_DEADLINE =
             new Outcome(Outcome.Status.EXPIRED, "edit is older than its maximum age");
 

@@ -3,39 +3,65 @@ package dev.wildhearth.worker.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.scheduling.PendingEdit.WorkClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs edits by priority, in slices that leave the event loop time for renewals, replies and new arrivals. */
+/**
+ * Runs edits in slices that leave the event loop time for renewals, replies and new arrivals. The classes of work share
+ * the time by weight, and the players of a class take turns of equal time. A turn leaves no deficit; see
+ * journal/design/credits.md.
+ */
 final class RunQueue {
     private static final int EDITS_PER_SLICE = 256;
     private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
-    /** One slice in this many boosts one class, in round-robin order, so that overload slows a class but starves none. */
-    private static final int SLICES_PER_BOOST = 2;
+    /** A player's time in each round. Edits that run together share a batch, a reply frame and the CPU cache. */
+    private static final long QUANTUM_NANOS = 100_000;
 
-    private static final List<PendingEdit.Priority> PRIORITIES = List.of(PendingEdit.Priority.values());
+    /** Bounds a turn to 32 edits. */
+    private static final long MIN_COST_NANOS = QUANTUM_NANOS / 32;
 
-    /** Bounds how long one player's edits delay those of others. */
-    private static final int MAX_CONSECUTIVE_EDITS = 32;
+    /** Bounds what a class is charged for a pause of the process. */
+    private static final long MAX_COST_NANOS = 100 * QUANTUM_NANOS;
 
-    private final Map<PendingEdit.Priority, ArrayDeque<PendingEdit>> queuesByPriority =
-            new EnumMap<>(PendingEdit.Priority.class);
+    /** The edits of one class, at most one per player. */
+    private static final class ClassQueue {
+        final WorkClass workClass;
+        final ArrayDeque<PendingEdit> edits = new ArrayDeque<>();
+
+        /** The time that the class has used, divided by its weight. The class with the lowest runs next. */
+        long virtualNanos;
+
+        ClassQueue(WorkClass workClass) {
+            this.workClass = workClass;
+        }
+    }
+
+    private final ClassQueue[] queues =
+            Arrays.stream(WorkClass.values()).map(ClassQueue::new).toArray(ClassQueue[]::new);
+
+    private final Map<WorkClass, ArrayDeque<PendingEdit>> editsByClass = new EnumMap<>(WorkClass.class);
     private final EventLoop loop;
     private final SliceListener listener;
     private final LargeEditLimiter largeEdits;
     private final BacklogMeter backlog;
     private final Consumer<PendingEdit> runner;
     private boolean isSliceScheduled;
-    private long sliceCount;
 
-    /** The current player's consecutive edits, including the running one. */
-    private int consecutiveCount;
+    /** The virtual time of the class that ran last. A class saves no time while it is idle or blocked. */
+    private long virtualNanos;
+
+    /** The next edit of the running player, which is queued once the running edit's cost is known. */
+    private @Nullable PendingEdit successor;
+
+    private WorkClass successorClass = WorkClass.PLAYER;
+    private boolean isRunning;
 
     RunQueue(
             EventLoop loop,
@@ -43,36 +69,32 @@ final class RunQueue {
             LargeEditLimiter largeEdits,
             BacklogMeter backlog,
             Consumer<PendingEdit> runner) {
-        this.backlog = backlog;
-        this.largeEdits = largeEdits;
         this.loop = loop;
         this.listener = listener;
+        this.largeEdits = largeEdits;
+        this.backlog = backlog;
         this.runner = runner;
-        for (PendingEdit.Priority priority : PendingEdit.Priority.values()) {
-            queuesByPriority.put(priority, new ArrayDeque<>());
+        for (ClassQueue queue : queues) {
+            editsByClass.put(queue.workClass, queue.edits);
         }
     }
 
-    void addEdit(PendingEdit edit, PendingEdit.Priority priority) {
+    void addEdit(PendingEdit edit, WorkClass workClass) {
         if (!edit.isQueued) {
             edit.isQueued = true;
-            getQueue(priority).add(edit);
+            getEdits(workClass).add(edit);
             requestSlice();
         }
     }
 
-    /**
-     * Adds the successor of the edit that has just run. It usually runs next, so a player's pipelined edits share a batch
-     * and a reply frame, and find the player's record in the CPU cache.
-     */
-    void addSuccessor(PendingEdit edit, PendingEdit.Priority priority) {
-        if (consecutiveCount >= MAX_CONSECUTIVE_EDITS || priority.isLarge()) {
-            addEdit(edit, priority);
-        } else {
-            edit.predecessorCount = consecutiveCount;
+    /** Adds the next edit of a player whose edit has just left the scheduler. It continues that player's turn. */
+    void addSuccessor(PendingEdit edit, WorkClass workClass) {
+        if (isRunning && successor == null) {
             edit.isQueued = true;
-            getQueue(priority).addFirst(edit);
-            requestSlice();
+            successor = edit;
+            successorClass = workClass;
+        } else {
+            addEdit(edit, workClass);
         }
     }
 
@@ -84,73 +106,86 @@ final class RunQueue {
         }
     }
 
-    /** Returns whether player edits are ready to run. */
-    boolean hasBacklog() {
-        return PRIORITIES.stream()
-                .anyMatch(priority -> priority != PendingEdit.Priority.MACHINE
-                        && !getQueue(priority).isEmpty());
-    }
-
     void drainEdits(Consumer<PendingEdit> consumer) {
-        for (ArrayDeque<PendingEdit> queue : queuesByPriority.values()) {
-            queue.forEach(consumer);
-            queue.clear();
+        queueSuccessor(QUANTUM_NANOS);
+        for (ClassQueue queue : queues) {
+            queue.edits.forEach(consumer);
+            queue.edits.clear();
         }
     }
 
-    private ArrayDeque<PendingEdit> getQueue(PendingEdit.Priority priority) {
-        return requireNonNull(queuesByPriority.get(priority));
+    private ArrayDeque<PendingEdit> getEdits(WorkClass workClass) {
+        return requireNonNull(editsByClass.get(workClass));
     }
 
-    private boolean isRunnable(PendingEdit.Priority priority) {
-        return !getQueue(priority).isEmpty() && !(priority.isLarge() && largeEdits.isWindowFull());
+    private boolean hasEdits(WorkClass workClass) {
+        return !getEdits(workClass).isEmpty();
     }
 
-    private PendingEdit.@Nullable Priority selectPriority(PendingEdit.Priority preferred) {
-        if (isRunnable(preferred)) {
-            return preferred;
-        }
-        for (PendingEdit.Priority priority : PRIORITIES) {
-            if (isRunnable(priority)) {
-                return priority;
+    private @Nullable ClassQueue selectQueue() {
+        ClassQueue next = null;
+        for (ClassQueue queue : queues) {
+            if (!queue.edits.isEmpty() && !(queue.workClass == WorkClass.LARGE && largeEdits.isWindowFull())) {
+                queue.virtualNanos = Math.max(queue.virtualNanos, virtualNanos);
+                next = next == null || queue.virtualNanos < next.virtualNanos ? queue : next;
             }
         }
-        return null;
+        return next;
     }
 
     private void runSlice() {
         long nowNanos = loop.getMonotonicNanos();
         long deadlineNanos = nowNanos + SLICE_NANOS;
-        sliceCount++;
-        PendingEdit.Priority preferred = PRIORITIES.get(
-                sliceCount % SLICES_PER_BOOST == 0
-                        ? Math.floorMod(sliceCount / SLICES_PER_BOOST, PRIORITIES.size())
-                        : 0);
-        for (int count = 1; count <= EDITS_PER_SLICE; count++) {
-            PendingEdit.Priority priority = listener.isPaused() ? null : selectPriority(preferred);
-            if (priority == null) {
+        for (int count = 0; count < EDITS_PER_SLICE && nowNanos <= deadlineNanos; count++) {
+            ClassQueue queue = listener.isPaused() ? null : selectQueue();
+            if (queue == null) {
                 isSliceScheduled = false;
                 finishSlice(true, nowNanos);
                 return;
             }
-            PendingEdit edit = getQueue(priority).remove();
-            edit.isQueued = false;
-            consecutiveCount = edit.predecessorCount + 1;
-            if (edit.getArrivalNanos() != 0) {
-                backlog.recordWait(nowNanos - edit.getArrivalNanos());
-            }
-            runner.accept(edit);
-            nowNanos = loop.getMonotonicNanos();
-            if (nowNanos > deadlineNanos) {
-                break;
-            }
+            nowNanos = runNextEdit(queue, nowNanos);
         }
         finishSlice(false, nowNanos);
         loop.schedule(Duration.ZERO, this::runSlice);
     }
 
+    /** Returns when the edit ended. */
+    private long runNextEdit(ClassQueue queue, long startNanos) {
+        PendingEdit edit = queue.edits.remove();
+        edit.isQueued = false;
+        if (edit.getArrivalNanos() != 0) {
+            backlog.recordWait(startNanos - edit.getArrivalNanos());
+        }
+        isRunning = true;
+        runner.accept(edit);
+        isRunning = false;
+        long endNanos = loop.getMonotonicNanos();
+        long costNanos = Math.clamp(endNanos - startNanos, MIN_COST_NANOS, MAX_COST_NANOS);
+        virtualNanos = queue.virtualNanos;
+        queue.virtualNanos += costNanos / queue.workClass.weight;
+        // A large edit also costs the log and the stores, so it ends its player's turn however fast it ran.
+        queueSuccessor(queue.workClass == WorkClass.LARGE ? QUANTUM_NANOS : edit.usedTurnNanos + costNanos);
+        return endNanos;
+    }
+
+    private void queueSuccessor(long usedTurnNanos) {
+        if (successor != null) {
+            if (usedTurnNanos < QUANTUM_NANOS && successorClass != WorkClass.LARGE) {
+                successor.usedTurnNanos = usedTurnNanos;
+                getEdits(successorClass).addFirst(successor);
+            } else {
+                getEdits(successorClass).addLast(successor);
+            }
+            successor = null;
+        }
+    }
+
     private void finishSlice(boolean isDrained, long nowNanos) {
-        backlog.finishSlice(hasBacklog() && !listener.isStalled(nowNanos), nowNanos);
+        boolean isStalled = listener.isStalled(nowNanos);
+        boolean hasLargeEdits = !isStalled && hasEdits(WorkClass.LARGE);
+        boolean hasSmallEdits =
+                !isStalled && (hasEdits(WorkClass.PLAYER) || hasEdits(WorkClass.BULK) || hasEdits(WorkClass.RESUMED));
+        backlog.finishSlice(hasSmallEdits, hasLargeEdits, nowNanos);
         listener.onSliceEnded(isDrained);
     }
 }
