@@ -7,7 +7,9 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.WorldView;
+import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Items;
+import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.simulator.workload.PlayerClient;
@@ -62,7 +64,7 @@ class ItemViewConsistencyTest {
     }
 
     @Test
-    void ownInventoryChangeSharesFrameWithReplyWhileChestsChange() {
+    void ownInventoryChangeNeverFollowsItsReplyWhileChestsChange() {
         try (var cluster = new TestCluster()) {
             var observer = new Observer(cluster);
             PlayerClient neighbor = cluster.startClient(2, 1);
@@ -80,10 +82,19 @@ class ItemViewConsistencyTest {
             }
             cluster.runMillis(200);
 
-            assertThat(observer.frames)
-                    .filteredOn(frame -> frame.getEditRepliesCount() > 0)
-                    .hasSize(50)
-                    .allMatch(frame -> frame.getPlayerUpdatesCount() == 1);
+            // A store can deliver the change before the reply arrives, so it may be in an earlier frame.
+            long includedNumber = 0;
+            int replyCount = 0;
+            for (ServerFrame frame : observer.frames) {
+                for (PlayerUpdate update : frame.getPlayerUpdatesList()) {
+                    includedNumber = update.getLastSequenceNumber();
+                }
+                for (EditReply reply : frame.getEditRepliesList()) {
+                    assertThat(includedNumber).as("last edit in the inventory").isEqualTo(reply.getSequenceNumber());
+                    replyCount++;
+                }
+            }
+            assertThat(replyCount).isEqualTo(50);
         }
     }
 
