@@ -70,9 +70,9 @@ const MAX_SILENT_TICKS = 5;
 const MAX_SLOW_LOGIN_TICKS = 10;
 /** Three times the longest interval between a gateway's reports of the queue position. */
 const MAX_SILENT_QUEUE_TICKS = 15;
-/** The waiting players of a failed gateway return in their order, at 500 a second, behind those who resume. */
-const RECONNECT_DELAY_MILLIS_PER_POSITION = 2;
-const MAX_QUEUE_RECONNECT_DELAY_MILLIS = 20_000;
+/** The waiting players of a failed gateway return in their order, at 333 a second, behind those who resume. */
+const RECONNECT_DELAY_MILLIS_PER_POSITION = 3;
+const MAX_QUEUE_RECONNECT_DELAY_MILLIS = 60_000;
 /** Any limit enables fragments, which keep the fields of a large frame together. */
 const DEFAULT_FRAME_BYTES = 65_535;
 const SLOW_LINK_FRAME_BYTES = 8192;

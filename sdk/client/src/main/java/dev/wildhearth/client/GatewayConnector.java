@@ -34,10 +34,10 @@ final class GatewayConnector {
     /** Three times the longest interval between a gateway's reports of the queue position. */
     private static final Duration QUEUE_SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
-    /** The waiting players of a failed gateway return in their order, at 500 a second, behind those who resume. */
-    private static final int RECONNECT_DELAY_MILLIS_PER_POSITION = 2;
+    /** The waiting players of a failed gateway return in their order, at 333 a second, behind those who resume. */
+    private static final int RECONNECT_DELAY_MILLIS_PER_POSITION = 3;
 
-    private static final int MAX_QUEUE_RECONNECT_DELAY_MILLIS = 20_000;
+    private static final int MAX_QUEUE_RECONNECT_DELAY_MILLIS = 60_000;
 
     /** Longest interval without an outgoing frame, so that the gateway can detect a half-open connection. */
     private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();

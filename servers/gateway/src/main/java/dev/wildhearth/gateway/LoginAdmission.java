@@ -137,7 +137,8 @@ final class LoginAdmission implements LoginQueue.Listener {
         if (sender.getFeatures().contains(Feature.LOGIN_QUEUE)) {
             authentication = null;
             session.resetLogin();
-            sender.startDelayedReply().setQueuePosition(position);
+            // A delayed flush waits for as long as the I/O thread is behind, and the client would give up.
+            sender.startReply().setQueuePosition(position);
         } else if (position > MAX_UNREPORTED_POSITION && !ticket.isResuming()) {
             session.disconnect(createRefusal("the login is queued: position=" + position));
         }

@@ -73,6 +73,18 @@ class LoginQueueTest {
     }
 
     @Test
+    void reportsPositionsWhileIoThreadIsBehind() {
+        overloadGateway();
+        TestClient client = startWaitingClient("1");
+        client.isWriterSaturated = true;
+        client.received.clearQueuePosition();
+
+        fixture.runMillis(5000);
+
+        assertThat(client.received.getQueuePosition()).isEqualTo(1);
+    }
+
+    @Test
     void logsInWithTokenThatIsCurrentAtAdmission() {
         overloadGateway();
         List<DirectPlayer> players = startPlayers(1, 2);

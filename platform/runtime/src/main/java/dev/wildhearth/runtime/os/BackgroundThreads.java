@@ -18,6 +18,16 @@ public final class BackgroundThreads {
         return task -> NodeThreads.registerThread(factory.newThread(task));
     }
 
+    /** Returns a factory of the threads of {@code factory}, with the priority of background threads. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    public static ThreadFactory lowerPriority(ThreadFactory factory) {
+        return task -> {
+            Thread thread = factory.newThread(task);
+            thread.setPriority(Thread.MIN_PRIORITY);
+            return thread;
+        };
+    }
+
     public static void startThread(String name, Runnable task) {
         createFactory(name).newThread(task).start();
     }

@@ -123,7 +123,7 @@ public final class AdmissionLimit {
         limitGauge.set(limit);
     }
 
-    /** Subtracting the lowest latency leaves out what disks and distances cost without any load. */
+    /** Even without overload, an edit can wait for the previous commit and then for its own. */
     private long takeMedianDelayNanos() {
         int count = Math.min(sampleCount, latencyNanos.length);
         if (count < MIN_SAMPLE_COUNT) {
@@ -131,6 +131,7 @@ public final class AdmissionLimit {
         }
         sampleCount = 0;
         Arrays.sort(latencyNanos, 0, count);
-        return Math.max(0, latencyNanos[count / 2] - Math.min(windowMinNanos, previousWindowMinNanos));
+        long minNanos = Math.min(latencyNanos[0], Math.min(windowMinNanos, previousWindowMinNanos));
+        return Math.max(0, latencyNanos[count / 2] - 2 * minNanos);
     }
 }

@@ -8,6 +8,7 @@ import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.AffinityGroup;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.os.NodeThreads;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.PacedIoHandler;
@@ -118,7 +119,7 @@ public final class WebSocketServer implements Closeable {
         ioThreads.forEach(ioThread -> bridges.add(new ThreadBridge((io.netty.channel.EventLoop) ioThread, logicLoop)));
         handshakeThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
-                NodeThreads.createFactory("player-handshake"),
+                BackgroundThreads.lowerPriority(NodeThreads.createFactory("player-handshake")),
                 NativeTransport.createIoHandlerFactory());
         handshakeThreads.forEach(thread -> schedulersByThread.put(
                 thread, new HandshakeScheduler(thread, createInitializer(this::initializeChannel))));
