@@ -22,3 +22,10 @@ so the next ordinary collection ends the suspension. The reason is `worker is ou
 was not committed, and the resent edit met the suspension ([loosened tests](../design/loosened-tests.md)). Both rejections are correct, and they now have one reason.
 
 **Test.** `SmallHeapTest.runsCorrectRuleAfterBackgroundTaskHasReleasedTheHeap`, which was an expected failure.
+
+**Second fix.** The condition was evaluated only in the rule's own calls. With Shenandoah, a 512 MiB heap and 20 MiB of garbage per second, the usage
+moved between 43 and 358 MiB, so a call 25 s after the release was still rejected. The watchdog now evaluates it with each sample, every 50 ms.
+`SmallHeapTest`'s `GARBAGE_AFTER_RELEASE` failed before. Since a fault and a suspension have one reason, that test also records whether the rule ran.
+
+**Open.** After the recovery, the correct rule has the short limit until the worker is replaced, for up to 5 minutes. A run of 20 ms then suspends its caller.
+Lifting the limit after a late recovery would also lift it for a rule that fills and clears its own cache, so it was not done.

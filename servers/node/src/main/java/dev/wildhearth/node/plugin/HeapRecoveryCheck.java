@@ -2,6 +2,8 @@ package dev.wildhearth.node.plugin;
 
 import dev.wildhearth.runtime.config.HeapBudget;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
@@ -16,6 +18,9 @@ final class HeapRecoveryCheck {
     /** Leaves room for the largest allocation of another call, also if the rule has retained memory gradually. */
     private static final long MAX_USED_BYTES = Runtime.getRuntime().maxMemory() - RuleTimer.MAX_ALLOCATED_BYTES;
 
+    /** New garbage hides a recovery soon after each collection, so a rule's own calls are too rare to notice it. */
+    private final List<BooleanSupplier> pendingConditions = new CopyOnWriteArrayList<>();
+
     private long windowStartNanos = System.nanoTime();
     private long minUsedBytes = Long.MAX_VALUE;
     private long previousMinUsedBytes = Long.MAX_VALUE;
@@ -29,6 +34,7 @@ final class HeapRecoveryCheck {
             minUsedBytes = Long.MAX_VALUE;
         }
         minUsedBytes = Math.min(minUsedBytes, getUsedBytes());
+        pendingConditions.removeIf(BooleanSupplier::getAsBoolean);
     }
 
     /**
@@ -48,8 +54,9 @@ final class HeapRecoveryCheck {
             return hasRecovered.get();
         };
         System.gc();
-        // New garbage could hide the recovery until the next collection.
-        var _ = condition.getAsBoolean();
+        if (!condition.getAsBoolean()) {
+            pendingConditions.add(condition);
+        }
         return condition;
     }
 

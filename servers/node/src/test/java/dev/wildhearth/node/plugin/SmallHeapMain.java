@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** The child process of {@link SmallHeapTest}. Its sizes assume {@link #HEAP_OPTION}. */
 final class SmallHeapMain {
     static final String HEAP_OPTION = "-Xmx128m";
+    static final String NOT_RUN_PREFIX = "not run: ";
 
     /** The payload has the MiB that the rule retains, the MiB that it uses temporarily, and 1 for an oversized array. */
     static final String PLUGIN_SOURCE = """
@@ -33,6 +34,7 @@ final class SmallHeapMain {
                 }
 
                 public void apply(byte[] payload, ActionTransaction transaction) {
+                    System.setProperty("rule.hasRun", "true");
                     retainedArray = new byte[payload[0] << 20];
                     byte[] temporaryArray = new byte[payload[1] << 20];
                     long[] oversizedArray = new long[payload[2] * Integer.MAX_VALUE];
@@ -48,9 +50,12 @@ final class SmallHeapMain {
         /** The rule exhausts the heap, of which less than a quarter was free before its first call. */
         EARLIER_RETENTION,
         /** A correct rule runs while a background task holds the free memory, which that task then releases. */
-        RETENTION_BY_BACKGROUND_TASK
+        RETENTION_BY_BACKGROUND_TASK,
+        /** Likewise, but the heap has new garbage when the rule is next called. */
+        GARBAGE_AFTER_RELEASE
     }
 
+    private static final String RUN_PROPERTY = "rule.hasRun";
     private static final List<byte[]> RETAINED_ARRAYS = new ArrayList<>();
 
     private final TestWorld world;
@@ -68,7 +73,7 @@ final class SmallHeapMain {
     }
 
     /** The arguments are the jar, a {@link Scenario}, and the file for the outcomes of its first and last edit. */
-    static void main(String[] arguments) throws IOException {
+    static void main(String[] arguments) throws IOException, InterruptedException {
         Scenario scenario = Scenario.valueOf(arguments[1]);
         if (scenario == Scenario.EARLIER_RETENTION) {
             fillHeap(24 << 20);
@@ -77,8 +82,14 @@ final class SmallHeapMain {
         String firstOutcome = switch (scenario) {
             case NO_RETENTION, EARLIER_RETENTION -> process.runEdit(0, 0, 1);
             case RETENTION_BY_RULE -> process.runEdit(30, 0, 1);
-            case RETENTION_BY_BACKGROUND_TASK -> process.runEditDuringBackgroundTask();
+            case RETENTION_BY_BACKGROUND_TASK, GARBAGE_AFTER_RELEASE -> process.runEditDuringBackgroundTask();
         };
+        if (scenario == Scenario.GARBAGE_AFTER_RELEASE) {
+            Thread.sleep(RuleTimer.CHECK_PERIOD.multipliedBy(40));
+            // This array exceeds the young generation, so it counts as used until a full collection.
+            RETAINED_ARRAYS.add(new byte[48 << 20]);
+            RETAINED_ARRAYS.clear();
+        }
         Files.write(Path.of(arguments[2]), List.of(firstOutcome, process.runEdit(0, 0, 0)));
     }
 
@@ -92,12 +103,14 @@ final class SmallHeapMain {
         return outcome;
     }
 
-    /** Runs the rule for a new player, and returns the reason of its rejection, or "saved". */
+    /** Runs the rule for a new player, and returns "saved" or the reason of its rejection, which is marked if the rule did not run. */
     private String runEdit(int retainedMebibytes, int temporaryMebibytes, int oversizedArrayCount) {
         var actor = new Actor(++lastPlayerId, new BlockPosition(0, 220, 0), List.of());
         byte[] payload = {(byte) retainedMebibytes, (byte) temporaryMebibytes, (byte) oversizedArrayCount};
+        System.clearProperty(RUN_PROPERTY);
         Outcome outcome = world.runAction(actor, 1000, payload);
-        return outcome.equals(Outcome.SAVED) ? "saved" : outcome.reason();
+        String prefix = Boolean.getBoolean(RUN_PROPERTY) ? "" : NOT_RUN_PREFIX;
+        return prefix + (outcome.equals(Outcome.SAVED) ? "saved" : outcome.reason());
     }
 
     /** Retains all memory except {@code freeBytes}. */

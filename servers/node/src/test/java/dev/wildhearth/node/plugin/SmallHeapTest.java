@@ -29,12 +29,15 @@ class SmallHeapTest {
     @ParameterizedTest
     @EnumSource(names = {"RETENTION_BY_RULE", "EARLIER_RETENTION"})
     void suspendsRuleForOtherPlayersWhileMemoryIsRetained(Scenario scenario) throws IOException, InterruptedException {
-        assertThat(runScenario(scenario)).containsExactly(EXHAUSTION_REASON, EXHAUSTION_REASON);
+        assertThat(runScenario(scenario))
+                .containsExactly(EXHAUSTION_REASON, SmallHeapMain.NOT_RUN_PREFIX + EXHAUSTION_REASON);
     }
 
-    @Test
-    void runsCorrectRuleAfterBackgroundTaskHasReleasedTheHeap() throws IOException, InterruptedException {
-        assertThat(runScenario(Scenario.RETENTION_BY_BACKGROUND_TASK)).containsExactly(EXHAUSTION_REASON, "saved");
+    @ParameterizedTest
+    @EnumSource(names = {"RETENTION_BY_BACKGROUND_TASK", "GARBAGE_AFTER_RELEASE"})
+    void runsCorrectRuleAfterBackgroundTaskHasReleasedTheHeap(Scenario scenario)
+            throws IOException, InterruptedException {
+        assertThat(runScenario(scenario)).containsExactly(EXHAUSTION_REASON, "saved");
     }
 
     /** Returns the outcomes of the scenario's first and last edit. */
