@@ -29,3 +29,11 @@
 `ReloadCheckTest`, `ClusterConfigTest` and `InvalidClusterFileIT` cover the rest.
 
 **operator-21.** Cluster files, scenarios and key sets now share `TextFiles.readText`. `cluster add` had also failed on a UTF-16 cluster file that nodes accepted.
+
+**A valid version that the worker had refused.** With a `bind_address` that the machine lacks, running nodes kept their version, but a worker that then
+replaced its process accepted the file and exited. A changed `base_port` would have left it on the wrong port. The process now passes its listener
+to its successor, which waits until the file agrees. Passing the whole previous version would avoid the wait, but needs a copy on disk and a second source for `FileTopology`.
+
+**Restarts.** `cluster restart` stopped a gateway whose new issuer had no key set, and could not start it. It now reads the key sets first (`RestartKeySetIT`).
+A wrong `jvm.options` or `jvm.cpu_list` still leaves the first restarted node down, with the cause in the command's error. A trial JVM with those options was
+not added, because it would open the running node's debugger port or log files.

@@ -63,6 +63,13 @@ public record ClusterSettings(
         validateConfig(cluster.getDirectory(), cluster.getDirectory().loadConfig());
     }
 
+    /** Fails if a gateway of this machine could not start with the key sets of the cluster file's issuers. */
+    public static void requireReadableKeySets(ClusterDirectory directory) {
+        for (String file : bindSections(directory.loadConfig()).tokens().getKeySetFiles()) {
+            var _ = TokenVerifierFactory.loadKeySet(directory.root().resolve(file));
+        }
+    }
+
     /** Runs the checks of {@link #validateConfig} that need no cluster directory, and those for new addresses. */
     public static void validateNewConfig(ClusterConfig config) {
         var _ = bindSections(config);

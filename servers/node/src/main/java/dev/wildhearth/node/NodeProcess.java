@@ -43,13 +43,13 @@ public final class NodeProcess {
         var _ = directory.lockDataDirectory(nodeId);
         Logging.startNodeLogging(directory.getLogFile(nodeId), !flags.contains("--quiet"));
         ClusterConfig config = replacement.hasReplacedProcess()
-                ? waitForValidConfig(directory, nodeId)
+                ? waitForValidConfig(directory, nodeId, replacement)
                 : loadConfig(directory, nodeId);
         NodeConfig node = config.getNode(nodeId);
         ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(nodeId));
 
         if (node.id().role() == Role.WORKER) {
-            replacement.prepareImage();
+            replacement.prepareImage(node);
         }
         Consumer<Throwable> failureHandler = failure -> haltAfterFailure(failure, replacement);
         NodeThreads.registerThread(Thread.currentThread());
@@ -108,12 +108,13 @@ public final class NodeProcess {
     }
 
     /** A worker that has replaced its own process may have no supervisor, so it must not exit over the cluster file. */
-    private static ClusterConfig waitForValidConfig(ClusterDirectory directory, NodeId nodeId)
-            throws InterruptedException {
+    private static ClusterConfig waitForValidConfig(
+            ClusterDirectory directory, NodeId nodeId, ProcessReplacement replacement) throws InterruptedException {
         String loggedFailure = "";
         while (true) {
             try {
                 ClusterConfig config = loadConfig(directory, nodeId);
+                replacement.requireSameListener(config.getNode(nodeId));
                 new HeapCheck(config, nodeId).requireFitInProcess(ClusterSettings.bindSections(config));
                 return config;
             } catch (ConfigurationException e) {

@@ -3,6 +3,8 @@ package dev.wildhearth.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.node.plugin.RuleFaultListener;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.os.NodeThreads;
 import dev.wildhearth.runtime.os.ProcessImage;
 import java.io.IOException;
@@ -26,6 +28,7 @@ final class ProcessReplacement implements RuleFaultListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessReplacement.class);
     private static final String REPLACED_FLAG = "--replaced";
     private static final String BLOCKING_RULE_PREFIX = "--blocking-rule=";
+    private static final String LISTENER_PREFIX = "--listener=";
 
     /** Limits the handovers that a player can cause. The faulty rule is restricted meanwhile, and all else works. */
     private static final Duration MIN_HANDOVER_INTERVAL = Duration.ofMinutes(5);
@@ -44,6 +47,7 @@ final class ProcessReplacement implements RuleFaultListener {
     private final Semaphore handoverRequests = new Semaphore(0);
     private final Semaphore replacementRequests = new Semaphore(0);
     private final List<String> flags;
+    private volatile List<String> addedFlags = List.of();
     private volatile @Nullable ProcessImage image;
     private volatile boolean isDamaged;
     private volatile @Nullable Thread replacementThread;
@@ -68,9 +72,21 @@ final class ProcessReplacement implements RuleFaultListener {
                 .collect(Collectors.toSet());
     }
 
+    /** Throws if this process's predecessor has listened elsewhere, and has therefore refused {@code node}'s version. */
+    void requireSameListener(NodeConfig node) {
+        for (String flag : flags) {
+            if (flag.startsWith(LISTENER_PREFIX) && !flag.equals(LISTENER_PREFIX + formatListener(node))) {
+                throw new ConfigurationException(
+                        "a running node cannot change where it listens; restore base_port, address and bind_address, or restart %s: value=%s previous_value=%s"
+                                .formatted(node.id(), formatListener(node), flag.substring(LISTENER_PREFIX.length())));
+            }
+        }
+    }
+
     /** Must be called before {@link #startThreads}, and before a plug-in can fill the heap. */
-    void prepareImage() throws IOException {
-        image = new ProcessImage(listMissingFlags(REPLACED_FLAG));
+    void prepareImage(NodeConfig node) throws IOException {
+        addedFlags = List.of(REPLACED_FLAG, LISTENER_PREFIX + formatListener(node));
+        image = new ProcessImage(listMissingFlags());
     }
 
     /** Must be called by a thread that is not pinned, because the new process inherits its processors. */
@@ -89,8 +105,7 @@ final class ProcessReplacement implements RuleFaultListener {
     @Override
     public void onEventLoopBlocked(int ruleId) {
         try {
-            image = requireNonNull(image)
-                    .withExtraArguments(listMissingFlags(REPLACED_FLAG, BLOCKING_RULE_PREFIX + ruleId));
+            image = requireNonNull(image).withExtraArguments(listMissingFlags(BLOCKING_RULE_PREFIX + ruleId));
         } catch (IOException e) {
             LOGGER.warn("cannot pass the blocking rule to the next process: ruleId={} cause={}", ruleId, e.toString());
         } finally {
@@ -135,8 +150,14 @@ final class ProcessReplacement implements RuleFaultListener {
         return false;
     }
 
-    private List<String> listMissingFlags(String... requiredFlags) {
-        return Stream.of(requiredFlags).filter(flag -> !flags.contains(flag)).toList();
+    private static String formatListener(NodeConfig node) {
+        return node.host().getEffectiveBindAddress() + ":" + node.getPort();
+    }
+
+    private List<String> listMissingFlags(String... extraFlags) {
+        return Stream.concat(addedFlags.stream(), Stream.of(extraFlags))
+                .filter(flag -> !flags.contains(flag))
+                .toList();
     }
 
     private void handOverOnRequest(Runnable handover) {

@@ -43,7 +43,7 @@ record TokenVerifierFactory(ClusterDirectory directory, FileMonitor monitor) {
     }
 
     /** Follows a byte order mark, which Windows tools write. */
-    private static PublicKeySet loadKeySet(Path file) {
+    static PublicKeySet loadKeySet(Path file) {
         try {
             return PublicKeySet.parse(TextFiles.readText(file));
         } catch (IOException | ParseException e) {

@@ -55,6 +55,9 @@ final class RestartCommand implements Runnable {
         if (nodeId.role() == Role.WORKER) {
             PluginCheck.requireLoadablePlugins(cluster.getDirectory(), nodeId);
         }
+        if (nodeId.role() == Role.GATEWAY) {
+            ClusterSettings.requireReadableKeySets(cluster.getDirectory());
+        }
         try (var _ = RestartTurn.acquire(cluster, nodeId, timeout)) {
             cluster.stopNodes(List.of(nodeId));
             cluster.startNodes(List.of(nodeId));

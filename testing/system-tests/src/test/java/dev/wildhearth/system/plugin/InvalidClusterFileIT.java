@@ -14,8 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InvalidClusterFileIT {
     private static final String SOURCE = """
@@ -30,9 +31,11 @@ class InvalidClusterFileIT {
             }
             """;
 
-    /** A worker that replaces its own process reads the file as a starting node does. */
-    @Test
-    void keepsAllProcessesRunningWithInvalidAddress(@TempDir Path directory) throws IOException {
+    /** No node starts with the first value. The second is valid, but no interface has that address. */
+    @ParameterizedTest
+    @CsvSource({"player_address, localhost:443", "bind_address, 192.0.2.1"})
+    void keepsAllProcessesRunningWithRefusedAddress(String field, String value, @TempDir Path directory)
+            throws IOException {
         try (var cluster = new PluginCluster(directory, "AllocatingPlugin", SOURCE)) {
             List<NodeId> nodeIds = cluster.getCluster().getConfig().getAllNodes();
             var expectedPids =
@@ -42,11 +45,11 @@ class InvalidClusterFileIT {
             String validText = Files.readString(file);
 
             DurableFiles.replaceFile(
-                    file, validText.replaceFirst("  zone:", "  player_address: localhost:443\n  zone:"));
-            waitForLogLine(cluster, "keeping the previous version");
+                    file, validText.replaceFirst("  zone:", "  " + field + ": " + value + "\n  zone:"));
+            waitForLogLine(cluster, "keeping the previous version", field, value);
             RunningCluster.saveEdit(player, Actions.cancelTrade(2, 1));
             var _ = RunningCluster.awaitResult(player.submitAsync(new Action(1000, ByteString.EMPTY, null)));
-            waitForLogLine(cluster, "waiting for a valid cluster file");
+            waitForLogLine(cluster, "waiting for a valid cluster file", field, value);
             DurableFiles.replaceFile(file, validText);
 
             cluster.waitUntilReplaced();
@@ -54,9 +57,9 @@ class InvalidClusterFileIT {
         }
     }
 
-    private static void waitForLogLine(PluginCluster cluster, String message) {
+    private static void waitForLogLine(PluginCluster cluster, String message, String field, String value) {
         Polling.waitUntil(
-                () -> cluster.countLogLines(message, "player_address=localhost:443") > 0,
+                () -> cluster.countLogLines(message, field, "=" + value) > 0,
                 RunningCluster.TIMEOUT,
                 () -> "no worker has logged the message: " + message);
     }
