@@ -27,5 +27,8 @@ was not committed, and the resent edit met the suspension ([loosened tests](../d
 moved between 43 and 358 MiB, so a call 25 s after the release was still rejected. The watchdog now evaluates it with each sample, every 50 ms.
 `SmallHeapTest`'s `GARBAGE_AFTER_RELEASE` failed before. Since a fault and a suspension have one reason, that test also records whether the rule ran.
 
-**Open.** After the recovery, the correct rule has the short limit until the worker is replaced, for up to 5 minutes. A run of 20 ms then suspends its caller.
-Lifting the limit after a late recovery would also lift it for a rule that fills and clears its own cache, so it was not done.
+**Third fix.** The player whose edit had met the full heap stayed suspended until the worker's replacement, for up to 5 minutes, because the fault
+counted as a repeated abort and the rule kept the short limit. The tests had used a new player for each edit. Memory that is released while the rule is
+suspended was held by other code, so such a recovery now restores the full limit and resumes that caller (`SAME_PLAYER_AFTER_RELEASE`).
+A rule whose retained memory a timer clears is resumed too; each further fault then needs a release, and counts toward the burst of timeouts.
+If a background task releases its memory before the first collection ends, the rule still gets the short limit, since that looks like its own garbage.

@@ -6,9 +6,18 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Decides whether the memory of a call that has exhausted the heap is free again, or its rule has retained it. */
 final class HeapRecoveryCheck {
+    enum Recovery {
+        PENDING,
+        /** The memory was free once the call had ended. */
+        IMMEDIATE,
+        /** The memory was released while the rule was suspended, so other code held it. */
+        DELAYED
+    }
+
     /** Longer than the interval between a node's collections, so that a window has a sample with little garbage. */
     private static final long WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -38,13 +47,13 @@ final class HeapRecoveryCheck {
     }
 
     /**
-     * Blocks for a collection, and returns a condition that holds once the usage has been back at its minimum before the
+     * Blocks for a collection, and returns whether and when the usage has been back at its minimum before the
      * fault. Usage is an upper bound of the live data, so no further collection is needed. The limit is fixed, because a
      * later baseline would include retained memory.
      *
-     * @param onRecovered runs when the condition first holds
+     * @param onRecovered runs when the usage is first back
      */
-    BooleanSupplier createRecoveryCondition(Runnable onRecovered) {
+    Supplier<Recovery> trackRecovery(Runnable onRecovered) {
         long limitBytes = Math.min(MAX_USED_BYTES - MAX_GROWTH_BYTES, getBaselineBytes()) + MAX_GROWTH_BYTES;
         var hasRecovered = new AtomicBoolean();
         BooleanSupplier condition = () -> {
@@ -54,10 +63,11 @@ final class HeapRecoveryCheck {
             return hasRecovered.get();
         };
         System.gc();
-        if (!condition.getAsBoolean()) {
-            pendingConditions.add(condition);
+        if (condition.getAsBoolean()) {
+            return () -> Recovery.IMMEDIATE;
         }
-        return condition;
+        pendingConditions.add(condition);
+        return () -> condition.getAsBoolean() ? Recovery.DELAYED : Recovery.PENDING;
     }
 
     private synchronized long getBaselineBytes() {

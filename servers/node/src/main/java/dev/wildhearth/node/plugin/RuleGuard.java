@@ -66,6 +66,9 @@ public final class RuleGuard {
     private long remainingIsolatedCallCount;
     private int deferralCount;
 
+    /** The caller of the latest call that found the heap exhausted, until it is resumed. */
+    private @Nullable RuleCaller heapFaultCaller;
+
     /** {@code hasBlocked} is whether the rule has blocked the process that this one replaced. */
     RuleGuard(int ruleId, RuleWatchdog watchdog, boolean hasBlocked) {
         this.ruleId = ruleId;
@@ -95,6 +98,10 @@ public final class RuleGuard {
     /** Returns the limit of the call, and throws if {@code caller} is suspended. */
     private TimeLimit requireRunnable(RuleCaller caller) {
         TimeLimit maxLimit = heapSuspension.selectMaxLimit();
+        if (heapFaultCaller != null && maxLimit == TimeLimit.FULL && heapSuspension.hasFault()) {
+            selectSuspensions(heapFaultCaller).resumeCaller(heapFaultCaller);
+            heapFaultCaller = null;
+        }
         boolean hasExhaustedHeap = maxLimit == TimeLimit.ZERO;
         TimeLimit limit = hasExhaustedHeap || (!abandonedCalls.isEmpty() && isBlockedByAbandonedCall(caller))
                 ? TimeLimit.ZERO
@@ -210,6 +217,9 @@ public final class RuleGuard {
             selectSuspensions(caller).suspendCaller(caller, limit);
         } else if (timer.hasExceededShortLimit()) {
             selectSuspensions(caller).recordAbort(caller);
+        }
+        if (timer.hasAllocatedTooMuch()) {
+            heapFaultCaller = caller;
         }
         if (timer.hasIgnoredAbort()) {
             remainingIsolatedCallCount = Long.MAX_VALUE;

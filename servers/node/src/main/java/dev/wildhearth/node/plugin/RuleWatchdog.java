@@ -1,5 +1,6 @@
 package dev.wildhearth.node.plugin;
 
+import dev.wildhearth.node.plugin.HeapRecoveryCheck.Recovery;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.NodeThreads;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all plug-in rules of a worker share: the threads that run them, and a thread that checks their timers. */
@@ -66,9 +67,9 @@ final class RuleWatchdog {
     }
 
     /** The result tells whether the heap is free again after {@link #onHeapExhausted}. */
-    Future<BooleanSupplier> startHeapRecoveryCheck() {
+    Future<Supplier<Recovery>> startHeapRecoveryCheck() {
         return CompletableFuture.supplyAsync(
-                () -> heapRecoveryCheck.createRecoveryCondition(this::allocateReserve),
+                () -> heapRecoveryCheck.trackRecovery(this::allocateReserve),
                 Thread.ofPlatform().name("heap-recovery-check").daemon()::start);
     }
 

@@ -79,6 +79,12 @@ final class SuspendedCallers {
         (limit == TimeLimit.FULL ? timeoutBudget : abortBudget).addDebt(INTERVAL_PER_TIMEOUT, nowNanos);
     }
 
+    /** Ends the suspension of {@code caller}, whose fault had another cause. The budgets keep the lost time. */
+    void resumeCaller(RuleCaller caller) {
+        timeoutsByCaller.remove(caller.getGroup());
+        abortsByCaller.remove(caller);
+    }
+
     /** Records that a call was aborted at the short limit. */
     void recordAbort(RuleCaller caller) {
         long nowNanos = clock.getAsLong();

@@ -4,26 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.engine.RuleNotReadyException;
+import dev.wildhearth.node.plugin.HeapRecoveryCheck.Recovery;
 import dev.wildhearth.node.plugin.SuspendedCallers.TimeLimit;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapSuspensionTest {
     private final HeapSuspension suspension = new HeapSuspension();
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void defersCallsUntilRecoveryCheckCompletes(boolean hasRecovered) {
-        var check = new CompletableFuture<BooleanSupplier>();
+    @CsvSource({"PENDING, ZERO", "IMMEDIATE, SHORT", "DELAYED, FULL"})
+    void defersCallsUntilRecoveryCheckCompletes(Recovery recovery, TimeLimit expectedLimit) {
+        var check = new CompletableFuture<Supplier<Recovery>>();
         suspension.recordFault(() -> check);
         assertThatThrownBy(suspension::selectMaxLimit).isInstanceOf(RuleNotReadyException.class);
 
-        check.complete(() -> hasRecovered);
+        check.complete(() -> recovery);
 
-        assertThat(suspension.selectMaxLimit()).isEqualTo(hasRecovered ? TimeLimit.SHORT : TimeLimit.ZERO);
+        assertThat(suspension.selectMaxLimit()).isEqualTo(expectedLimit);
     }
 
     @Test

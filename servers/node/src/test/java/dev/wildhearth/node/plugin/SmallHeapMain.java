@@ -52,7 +52,9 @@ final class SmallHeapMain {
         /** A correct rule runs while a background task holds the free memory, which that task then releases. */
         RETENTION_BY_BACKGROUND_TASK,
         /** Likewise, but the heap has new garbage when the rule is next called. */
-        GARBAGE_AFTER_RELEASE
+        GARBAGE_AFTER_RELEASE,
+        /** Like {@link #RETENTION_BY_BACKGROUND_TASK}, but the player of the first edit makes the last one. */
+        SAME_PLAYER_AFTER_RELEASE
     }
 
     private static final String RUN_PROPERTY = "rule.hasRun";
@@ -79,16 +81,21 @@ final class SmallHeapMain {
             fillHeap(24 << 20);
         }
         var process = new SmallHeapMain(Path.of(arguments[0]));
+        long initialPlayerId = process.lastPlayerId;
         String firstOutcome = switch (scenario) {
             case NO_RETENTION, EARLIER_RETENTION -> process.runEdit(0, 0, 1);
             case RETENTION_BY_RULE -> process.runEdit(30, 0, 1);
-            case RETENTION_BY_BACKGROUND_TASK, GARBAGE_AFTER_RELEASE -> process.runEditDuringBackgroundTask();
+            case RETENTION_BY_BACKGROUND_TASK, GARBAGE_AFTER_RELEASE, SAME_PLAYER_AFTER_RELEASE ->
+                process.runEditDuringBackgroundTask();
         };
         if (scenario == Scenario.GARBAGE_AFTER_RELEASE) {
             Thread.sleep(RuleTimer.CHECK_PERIOD.multipliedBy(40));
             // This array exceeds the young generation, so it counts as used until a full collection.
             RETAINED_ARRAYS.add(new byte[48 << 20]);
             RETAINED_ARRAYS.clear();
+        }
+        if (scenario == Scenario.SAME_PLAYER_AFTER_RELEASE) {
+            process.lastPlayerId = initialPlayerId;
         }
         Files.write(Path.of(arguments[2]), List.of(firstOutcome, process.runEdit(0, 0, 0)));
     }

@@ -34,7 +34,7 @@ class SmallHeapTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"RETENTION_BY_BACKGROUND_TASK", "GARBAGE_AFTER_RELEASE"})
+    @EnumSource(names = {"RETENTION_BY_BACKGROUND_TASK", "GARBAGE_AFTER_RELEASE", "SAME_PLAYER_AFTER_RELEASE"})
     void runsCorrectRuleAfterBackgroundTaskHasReleasedTheHeap(Scenario scenario)
             throws IOException, InterruptedException {
         assertThat(runScenario(scenario)).containsExactly(EXHAUSTION_REASON, "saved");
