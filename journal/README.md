@@ -80,6 +80,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 
 - [An overloaded town](design/overload.md)
 - [The login queue](design/login-queue.md)
+- [Showing overload to operators](design/overload-status.md)
 - [Load shedding](design/load-shedding.md)
 - [Slow nodes](design/slow-nodes.md)
 - [New processes under full load](design/warm-up.md)

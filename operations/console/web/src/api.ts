@@ -18,6 +18,7 @@ export interface Health {
   nodes: NodeSummary[];
   savingFailures: string[];
   warnings: string[];
+  overload: string;
 }
 
 export interface MetricPoint {

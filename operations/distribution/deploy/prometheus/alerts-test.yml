@@ -207,3 +207,36 @@ tests:
     exp_alerts:
     - exp_labels: {severity: ticket}
       exp_annotations: {summary: "An unfinished undo pauses machines; run it again, or run undo --abort."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_gateway_degradation{node="g",step="logins_queued"}', values: 0 0 0 0 1+0x115 0+0x400}
+  - {series: 'wildhearth_gateway_degradation{node="g",step="edits_refused"}', values: 0+0x119 1+0x120 0+0x300}
+  - {series: 'wildhearth_gateway_bottleneck{node="g",cause="gateway"}', values: 0+0x540}
+  - {series: 'wildhearth_gateway_bottleneck{node="g",cause="worker"}', values: 0 0 0 0 1+0x115 0+0x400}
+  - {series: 'wildhearth_gateway_bottleneck{node="g",cause="area"}', values: 0+0x119 1+0x120 0+0x300}
+  alert_rule_test:
+  - {alertname: WildhearthLoginsQueued, eval_time: 15s}
+  - {alertname: WildhearthCapacityLow, eval_time: 15s}
+  - {alertname: WildhearthEditsRefused, eval_time: 9m}
+  - alertname: WildhearthLoginsQueued
+    eval_time: 9m
+    exp_alerts:
+    - exp_labels: {severity: ticket}
+      exp_annotations: {summary: "New players wait in the login queue; `cluster status` names the bottleneck."}
+  - alertname: WildhearthCapacityLow
+    eval_time: 9m
+    exp_alerts:
+    - exp_labels: {severity: ticket, cause: worker}
+      exp_annotations: {summary: "The worker role needs more machines."}
+  - alertname: WildhearthEditsRefused
+    eval_time: 19m
+    exp_alerts:
+    - exp_labels: {severity: page}
+      exp_annotations: {summary: "The cluster is overloaded and refuses edits; `cluster status` names the bottleneck."}
+  - alertname: WildhearthCapacityLow
+    eval_time: 19m
+    exp_alerts:
+    - exp_labels: {severity: ticket, cause: area}
+      exp_annotations: {summary: "An area saturates its worker; see `inspect hottest`."}
+  - {alertname: WildhearthEditsRefused, eval_time: 23m}
+  - {alertname: WildhearthCapacityLow, eval_time: 23m}

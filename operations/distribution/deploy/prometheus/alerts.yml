@@ -41,6 +41,24 @@ groups:
     for: 5m
     labels: {severity: page}
     annotations: {summary: "The p99 of edits exceeds 200 ms."}
+  - alert: WildhearthEditsRefused
+    expr: max(avg_over_time(wildhearth_gateway_degradation{step="edits_refused"}[2m])) > 0.5
+    for: 1m
+    labels: {severity: page}
+    annotations: {summary: "The cluster is overloaded and refuses edits; `cluster status` names the bottleneck."}
+  - alert: WildhearthLoginsQueued
+    expr: max(avg_over_time(wildhearth_gateway_degradation{step="logins_queued"}[2m])) > 0.5
+    for: 5m
+    labels: {severity: ticket}
+    annotations: {summary: "New players wait in the login queue; `cluster status` names the bottleneck."}
+  - alert: WildhearthCapacityLow
+    expr: max by (cause) (avg_over_time(wildhearth_gateway_bottleneck[2m])) > 0.5
+    for: 5m
+    labels: {severity: ticket}
+    annotations:
+      summary: >-
+        {{ if eq $labels.cause "area" }}An area saturates its worker; see `inspect hottest`.
+        {{- else }}The {{ $labels.cause }} role needs more machines.{{ end }}
   - alert: WildhearthPartitionStopped
     expr: wildhearth_log_stopped_partitions > 0
     labels: {severity: page}

@@ -10,13 +10,14 @@ const ROLE_TITLES = {
 };
 
 export async function refreshNodes(): Promise<void> {
-  const { nodes, savingFailures, warnings } = await fetchJson<Health>("health");
+  const { nodes, savingFailures, warnings, overload } = await fetchJson<Health>("health");
   const unhealthyNodes = nodes.filter((node) => node.state !== "serving");
   const isSaving = savingFailures.length === 0;
   const servingCount = `${nodes.length - unhealthyNodes.length} of ${nodes.length} nodes serving`;
   setText("health", isSaving ? servingCount : `Edits are not being saved; ${servingCount}`);
   getElement("health").dataset.state = isSaving && unhealthyNodes.length === 0 ? "serving" : "down";
   setText("saving-failures", isSaving ? "" : `Edits are not being saved: ${savingFailures.join("; ")}`);
+  setText("overload", overload === "" ? "" : `Overload: ${overload}`);
   setText("unhealthy-nodes", unhealthyNodes.map(describeNode).join(", "));
   setText("node-warnings", warnings.join("; "));
   getElement("nodes").replaceChildren(

@@ -14,6 +14,7 @@ import dev.wildhearth.console.map.PlayerLayer;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterHealth;
 import dev.wildhearth.launcher.MetricSamples;
+import dev.wildhearth.launcher.Overload;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -34,8 +35,9 @@ import java.util.concurrent.TimeUnit;
 final class ClusterObserver implements Closeable {
     record NodeSummary(String id, String role, String zone, String state, boolean leader, List<String> problems) {}
 
-    /** The lists have the sentences of {@link ClusterHealth}. */
-    record HealthSummary(List<NodeSummary> nodes, List<String> savingFailures, List<String> warnings) {}
+    /** Has the sentences of {@link ClusterHealth} and {@link Overload}. */
+    record HealthSummary(
+            List<NodeSummary> nodes, List<String> savingFailures, List<String> warnings, String overload) {}
 
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_AGE = Duration.ofMillis(800);
@@ -101,7 +103,11 @@ final class ClusterObserver implements Closeable {
                         status.leader(),
                         status.problems()))
                 .toList();
-        return new HealthSummary(nodes, observation.listSavingFailures(), observation.listWarnings());
+        return new HealthSummary(
+                nodes,
+                observation.listSavingFailures(),
+                observation.listWarnings(),
+                Overload.summarizeStatuses(observation.statuses()).describeOverload());
     }
 
     /** Omits the nodes that do not answer promptly, so that a paused one does not interrupt the charts. */

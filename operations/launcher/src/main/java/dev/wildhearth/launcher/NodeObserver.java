@@ -1,5 +1,6 @@
 package dev.wildhearth.launcher;
 
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -83,7 +84,8 @@ final class NodeObserver implements Closeable {
                 Optional.empty(),
                 ProcessLock.isHeld(directory.getRestartLockFile(nodeId)),
                 0,
-                List.of());
+                List.of(),
+                Degradation.NONE);
     }
 
     private synchronized OperationsClient getOperationsClient() {

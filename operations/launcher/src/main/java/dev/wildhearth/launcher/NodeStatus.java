@@ -1,5 +1,6 @@
 package dev.wildhearth.launcher;
 
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Instant;
 import java.util.List;
@@ -27,7 +28,8 @@ public record NodeStatus(
         Optional<Instant> certificateExpiration,
         boolean restarting,
         long unverifiedCopyCount,
-        List<NodeId> voters) {
+        List<NodeId> voters,
+        Degradation degradation) {
     /** The states of {@link Server}, one for a node with problems, and two for a node that does not answer. */
     public enum State {
         /** A node of this machine that has no process. */

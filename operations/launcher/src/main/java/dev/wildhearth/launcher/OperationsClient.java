@@ -2,6 +2,7 @@ package dev.wildhearth.launcher;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.tls.TlsContexts;
@@ -83,7 +84,12 @@ final class OperationsClient implements Closeable {
                     status.path("voters")
                             .valueStream()
                             .map(voter -> NodeId.parse(voter.asText()))
-                            .toList());
+                            .toList(),
+                    new Degradation(
+                            Degradation.Step.valueOf(
+                                    status.path("degradation").asText("none").toUpperCase(Locale.ROOT)),
+                            Degradation.Bottleneck.valueOf(
+                                    status.path("bottleneck").asText("unknown").toUpperCase(Locale.ROOT))));
         } catch (IOException e) {
             throw new ClusterException("malformed status: body=" + json, e);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
@@ -43,7 +44,8 @@ class ClusterHealthTest {
                 Optional.empty(),
                 false,
                 2,
-                List.of());
+                List.of(),
+                Degradation.NONE);
 
         assertThat(new ClusterHealth(config, List.of(store), Optional.empty()).listReplicationDefects())
                 .containsExactly("chunkstore-0 has copies that no comparison has verified yet: copy_count=2");

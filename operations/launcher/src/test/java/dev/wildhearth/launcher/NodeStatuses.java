@@ -1,6 +1,8 @@
 package dev.wildhearth.launcher;
 
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,6 +35,23 @@ final class NodeStatuses {
                         ? List.of()
                         : IntStream.range(0, voterCount)
                                 .mapToObj(index -> new NodeId(nodeId.role(), index))
-                                .toList());
+                                .toList(),
+                Degradation.NONE);
+    }
+
+    static NodeStatus createGatewayStatus(int index, Degradation degradation) {
+        return new NodeStatus(
+                new NodeId(Role.GATEWAY, index),
+                OptionalLong.empty(),
+                NodeStatus.State.SERVING,
+                false,
+                List.of(),
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                0,
+                List.of(),
+                degradation);
     }
 }

@@ -36,6 +36,11 @@ public interface Server {
         return List.of();
     }
 
+    /** Returns how this gateway has reduced its service under overload. */
+    default Degradation getDegradation() {
+        return Degradation.NONE;
+    }
+
     /** Returns the age of the oldest unfinished write that edits may wait for, or zero if there is none. */
     default Duration getOldestWriteAge() {
         return Duration.ZERO;

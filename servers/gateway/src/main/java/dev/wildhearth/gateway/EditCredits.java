@@ -67,6 +67,10 @@ final class EditCredits {
         return state != State.UNLIMITED;
     }
 
+    boolean isRefusing() {
+        return state == State.REFUSING;
+    }
+
     int getWindowSize() {
         return (int) window;
     }

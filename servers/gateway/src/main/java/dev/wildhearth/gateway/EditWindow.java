@@ -209,6 +209,11 @@ final class EditWindow {
                     requests.getSentCount(),
                     nowNanos);
         }
+        services.degradation()
+                .recordEdit(
+                        TimeUnit.MICROSECONDS.toNanos(completed.lockWaitMicros()),
+                        requests.getWorkerDelayNanos(),
+                        credits.isRefusing());
         if (wasLimited || credits.isLimited()) {
             services.metrics().limitedEdits.increment();
             publishCredits();

@@ -21,6 +21,7 @@ import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.Batches;
 import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
@@ -79,19 +80,21 @@ public final class Gateway implements Server {
                 load::computeClusterDelayNanos,
                 players::getConnectionCount,
                 context.metrics());
+        var logins = new LoginQueue(context, admissionLimit);
         services = new GatewayServices(
                 loop,
                 settings,
                 world,
                 new Authenticator(loop, world, tokenVerifier),
                 players,
-                new LoginQueue(context, admissionLimit),
+                logins,
                 admissionLimit,
                 new RetrySchedule(context.random()),
                 directory,
                 new PlayerMover(context, placement, directory, settings.shedLoad()),
                 router,
                 load,
+                new DegradationMonitor(loop, context.metrics(), load, logins::getWaitingCount),
                 new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
                 new MessageService(context),
@@ -146,6 +149,11 @@ public final class Gateway implements Server {
     public List<String> getProblems() {
         return Stream.concat(storeIsolation.findProblem().stream(), services.router().findProblem().stream())
                 .toList();
+    }
+
+    @Override
+    public Degradation getDegradation() {
+        return services.degradation().getDegradation();
     }
 
     /** Tells the clients to reconnect elsewhere, a few at a time, and waits for their positions to be saved. */

@@ -31,6 +31,7 @@ record GatewayServices(
         PlayerMover mover,
         RequestRouter router,
         LoadMonitor load,
+        DegradationMonitor degradation,
         ViewService views,
         PresenceService presence,
         MessageService messages,

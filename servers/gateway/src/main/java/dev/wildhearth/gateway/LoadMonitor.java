@@ -21,6 +21,7 @@ final class LoadMonitor {
     private long transportDelayNanos;
 
     private long lastDueNanos;
+    private long lastProbeDelayNanos;
 
     LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos) {
         this.loop = loop;
@@ -32,6 +33,10 @@ final class LoadMonitor {
 
     long getGatewayDelayNanos() {
         return queueDelay.getDelayNanos();
+    }
+
+    long getLastProbeDelayNanos() {
+        return lastProbeDelayNanos;
     }
 
     /** Adds the delay of the median worker, so that one overloaded town does not count. */
@@ -53,7 +58,8 @@ final class LoadMonitor {
 
     private void finishProbe(long dueNanos) {
         long nowNanos = loop.getMonotonicNanos();
-        queueDelay.recordDelay(Math.max(0, nowNanos - dueNanos) + transportDelayNanos, nowNanos);
+        lastProbeDelayNanos = Math.max(0, nowNanos - dueNanos) + transportDelayNanos;
+        queueDelay.recordDelay(lastProbeDelayNanos, nowNanos);
         transportDelayNanos = 0;
         scheduleProbes(nowNanos);
     }

@@ -2,6 +2,7 @@ package dev.wildhearth.node;
 
 import dev.wildhearth.gateway.Gateway;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Server;
 import java.io.IOException;
@@ -43,6 +44,11 @@ final class ListeningGateway implements Server {
     public State getState() {
         State state = gateway.getState();
         return state == State.SERVING && sockets == null ? State.RECOVERING : state;
+    }
+
+    @Override
+    public Degradation getDegradation() {
+        return gateway.getDegradation();
     }
 
     @Override

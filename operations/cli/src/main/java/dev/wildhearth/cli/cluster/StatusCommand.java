@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterHealth;
 import dev.wildhearth.launcher.NodeStatus;
+import dev.wildhearth.launcher.Overload;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.launcher.plugin.PluginStatus;
 import dev.wildhearth.runtime.NodeId;
@@ -65,6 +66,10 @@ final class StatusCommand implements Runnable {
             output.println("Edits: being saved");
         }
         savingFailures.forEach(reason -> output.println("Edits are not being saved: " + reason));
+        String overload = Overload.summarizeStatuses(health.statuses()).describeOverload();
+        if (!overload.isEmpty()) {
+            output.println("Overload: " + overload);
+        }
         List<String> defects = health.listReplicationDefects();
         if (!defects.isEmpty()) {
             output.println("World: degraded: " + String.join("; ", defects));
@@ -99,6 +104,12 @@ final class StatusCommand implements Runnable {
             jars.stream().map(PluginProtocol.Jar::name).forEach(version.putArray("jars")::add);
             workers.stream().map(NodeId::toString).forEach(version.putArray("ids")::add);
         });
+    }
+
+    private static void addOverload(ObjectNode entry, Overload overload) {
+        entry.put("step", overload.step().toString());
+        overload.gatewayIds().stream().map(NodeId::toString).forEach(entry.putArray("gateway_ids")::add);
+        overload.bottlenecks().stream().map(Object::toString).forEach(entry.putArray("bottlenecks")::add);
     }
 
     private void printJson(ClusterConfig config, ClusterHealth health, PluginStatus plugins) {
@@ -141,6 +152,7 @@ final class StatusCommand implements Runnable {
         document.put("saving_edits", health.listSavingFailures().isEmpty());
         health.listSavingFailures().forEach(document.putArray("saving_failures")::add);
         health.listWarnings().forEach(document.putArray("warnings")::add);
+        addOverload(document.putObject("overload"), Overload.summarizeStatuses(health.statuses()));
         health.logStatus()
                 .ifPresentOrElse(
                         status -> document.putObject("world")

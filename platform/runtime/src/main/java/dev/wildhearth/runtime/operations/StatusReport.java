@@ -1,6 +1,7 @@
 package dev.wildhearth.runtime.operations;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
 import java.time.Instant;
@@ -30,6 +31,7 @@ public record StatusReport(
         boolean restarting,
         long unverifiedCopyCount,
         List<NodeId> voters,
+        Degradation degradation,
         boolean removed) {
     boolean isReady() {
         return state == Server.State.SERVING && problems.isEmpty() && !removed;
@@ -45,7 +47,8 @@ public record StatusReport(
     String toJson() {
         return """
 {"id": "%s", "role": "%s", "pid": %s, "state": "%s", "leader": %s, "problems": %s, "warnings": %s, \
-"version": %s, "certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s, "voters": %s}""".formatted(
+"version": %s, "certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s, "voters": %s, \
+"degradation": "%s", "bottleneck": "%s"}""".formatted(
                 id,
                 id.role(),
                 ProcessHandle.current().pid(),
@@ -57,7 +60,9 @@ public record StatusReport(
                 certificateExpiration,
                 restarting,
                 unverifiedCopyCount,
-                voters.stream().map(voter -> quoteText(voter.toString())).toList());
+                voters.stream().map(voter -> quoteText(voter.toString())).toList(),
+                degradation.step(),
+                degradation.bottleneck());
     }
 
     private String getStateName() {

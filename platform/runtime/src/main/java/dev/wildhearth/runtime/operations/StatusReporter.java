@@ -44,6 +44,7 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                         isRestarting,
                         server.countUnverifiedCopies(),
                         server.getMembers(),
+                        server.getDegradation(),
                         isRemoved()),
                 loop::execute);
     }

@@ -1,6 +1,7 @@
 package dev.wildhearth.simulator.cluster;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
+import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulation.SimulatedNode;
@@ -55,6 +56,10 @@ public final class ClusterNode {
 
     public List<String> checkWarnings() {
         return server == null ? List.of() : server.checkWarnings();
+    }
+
+    public Degradation getDegradation() {
+        return server == null ? Degradation.NONE : server.getDegradation();
     }
 
     public boolean isLeader() {
