@@ -6,10 +6,12 @@ import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditId;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -20,15 +22,12 @@ import java.util.function.Consumer;
  * older edits before the omitted ones, which a later undo cannot correct.
  */
 final class CheckedScan {
-    private record DeltaId(long position, ResourceId resourceId, long version) {
-        DeltaId(long position, ResourceDelta delta) {
-            this(position, delta.resourceId(), delta.version());
-        }
-    }
-
     private final UndoClients clients;
     private final AuditQuery query;
-    private final Set<DeltaId> deltaIds = new HashSet<>();
+
+    /** By resource: the first and last version of each range that was read. A scan of all its changes needs one entry. */
+    private final Map<ResourceId, NavigableMap<Long, Long>> versionRanges = new HashMap<>();
+
     private final AuditScan.Coverage coverage;
 
     /** Runs the scan. See {@link UndoClients#scanAuditTrail}. */
@@ -41,7 +40,7 @@ final class CheckedScan {
         this.clients = clients;
         this.query = query;
         coverage = clients.scanAuditTrail(query, phase, onProgress, (editId, delta) -> {
-            deltaIds.add(new DeltaId(editId.position(), delta));
+            addVersion(delta);
             consumer.accept(editId, delta);
         });
     }
@@ -70,8 +69,8 @@ final class CheckedScan {
         // A store that answers now may have returned after the scan.
         var hasNewDelta = new AtomicBoolean();
         Map<Integer, Long> missingPositions = clients.scanAuditTrail(
-                        range, UndoProgress.Phase.SEARCHING, _ -> {}, (editId, delta) -> {
-                            if (!deltaIds.contains(new DeltaId(editId.position(), delta))) {
+                        range, UndoProgress.Phase.SEARCHING, _ -> {}, (_, delta) -> {
+                            if (!wasRead(delta)) {
                                 hasNewDelta.set(true);
                             }
                         })
@@ -105,7 +104,20 @@ final class CheckedScan {
     }
 
     private boolean isOmitted(AuditRecord record) {
-        return record.decodeDeltas().stream()
-                .anyMatch(delta -> !deltaIds.contains(new DeltaId(record.position(), delta)));
+        return record.decodeDeltas().stream().anyMatch(delta -> !wasRead(delta));
+    }
+
+    private void addVersion(ResourceDelta delta) {
+        NavigableMap<Long, Long> ranges = versionRanges.computeIfAbsent(delta.resourceId(), _ -> new TreeMap<>());
+        Map.Entry<Long, Long> range = ranges.floorEntry(delta.version());
+        long firstVersion = range != null && range.getValue() >= delta.version() - 1 ? range.getKey() : delta.version();
+        ranges.merge(firstVersion, delta.version(), Math::max);
+    }
+
+    private boolean wasRead(ResourceDelta delta) {
+        Map.Entry<Long, Long> range = versionRanges
+                .getOrDefault(delta.resourceId(), Collections.emptyNavigableMap())
+                .floorEntry(delta.version());
+        return range != null && range.getValue() >= delta.version();
     }
 }

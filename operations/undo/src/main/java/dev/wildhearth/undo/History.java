@@ -91,6 +91,14 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
             BiConsumer<EditId, ResourceDelta> consumer) {
         AuditQuery query = AuditQuery.ofPositions(afterPosition, lastPosition)
                 .withFilter(DeltaFilter.ALL.withResources(resourceIds));
-        return clients.scanAuditTrail(query, UndoProgress.Phase.TRACING, onProgress, consumer);
+        return scanRange(query, UndoProgress.Phase.TRACING, consumer);
+    }
+
+    /** Fails if the scan omits records that another may return. */
+    AuditScan.Coverage scanRange(
+            AuditQuery query, UndoProgress.Phase phase, BiConsumer<EditId, ResourceDelta> consumer) {
+        var scan = new CheckedScan(clients, query, phase, onProgress, consumer);
+        scan.requirePermanentOmissions(query.afterPosition() + 1);
+        return scan.getCoverage();
     }
 }

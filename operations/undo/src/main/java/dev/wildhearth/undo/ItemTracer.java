@@ -253,10 +253,7 @@ final class ItemTracer {
         @Override
         public long visitArrival(Transfer deposit, long count, List<Hop> path) {
             Holding holder = deposit.holding();
-            if (!selection.takesFromBuyers()
-                    && log.isClaimable(deposit)
-                    && !isSelectedInventory(holder)
-                    && log.isPurchase(deposit, path.getLast().sender())) {
+            if (!selection.takesFromBuyers() && log.isClaimable(deposit) && includesPurchase(path)) {
                 purchases
                         .computeIfAbsent(effect.id(), _ -> new ArrayList<>())
                         .add(new Claim(origin, holder, count, path));
@@ -271,6 +268,16 @@ final class ItemTracer {
                 claims.add(new Claim(origin, holder, heldCount, path));
             }
             return count - heldCount;
+        }
+
+        /**
+         * A purchase may deliver to a container that is not claimable, such as a mailbox, and its buyer then collects the
+         * items without a payment. A selected player's purchase, and any before it, protects no later holder.
+         */
+        private boolean includesPurchase(List<Hop> path) {
+            return path.reversed().stream()
+                    .takeWhile(hop -> !isSelectedInventory(hop.recipient()))
+                    .anyMatch(log::isPurchase);
         }
 
         /** A reversal of the consuming edit must not return more than its author then gives up. */

@@ -9,6 +9,7 @@ import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.PassResults;
+import dev.wildhearth.world.undo.PauseScope;
 import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoOperation;
 import dev.wildhearth.world.undo.UndoStep;
@@ -47,23 +48,30 @@ final class StepSequence {
     }
 
     /** Returns whether any of {@code resourceIds} was not paused yet. */
-    boolean pauseResources(Set<ResourceId> resourceIds) {
+    boolean pauseResources(Set<ResourceId> resourceIds, PauseScope scope) {
         List<ResourceId> newIds =
                 resourceIds.stream().filter(id -> !pausedIds.contains(id)).toList();
         pausedIds.addAll(newIds);
-        setPauses(newIds, true);
+        setPauses(newIds, scope, true);
         return !newIds.isEmpty();
     }
 
-    void resumeResources(Set<ResourceId> resourceIds) {
+    void resumeResources(Set<ResourceId> resourceIds, PauseScope scope) {
         pausedIds.removeAll(resourceIds);
-        setPauses(List.copyOf(resourceIds), false);
+        setPauses(List.copyOf(resourceIds), scope, false);
     }
 
     /** Ends all pauses. */
     void abortOperation() {
         var _ = acceptEntry(target.runStep(new UndoStep(
-                        runId, lastStepNumber + 1, List.of(), List.of(), List.of(), true, Optional.empty()))
+                        runId,
+                        lastStepNumber + 1,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        PauseScope.NONE,
+                        true,
+                        Optional.empty()))
                 .orElseThrow(() -> new UndoException("a worker rejected the abort")));
     }
 
@@ -93,7 +101,14 @@ final class StepSequence {
                     .map(results::updateEffect)
                     .toList();
             var step = new UndoStep(
-                    runId, lastStepNumber + 1, stepEffects, List.of(), List.of(), false, confirmedPlayerIds);
+                    runId,
+                    lastStepNumber + 1,
+                    stepEffects,
+                    List.of(),
+                    List.of(),
+                    PauseScope.NONE,
+                    false,
+                    confirmedPlayerIds);
             JournalEntry entry = target.runStep(step).orElse(null);
             if (entry == null && stepEffects.size() > 1) {
                 maxEditCount = stepEffects.size() / 2;
@@ -120,7 +135,7 @@ final class StepSequence {
         }
     }
 
-    private void setPauses(List<ResourceId> resourceIds, boolean isPaused) {
+    private void setPauses(List<ResourceId> resourceIds, PauseScope scope, boolean isPaused) {
         if (resourceIds.isEmpty()) {
             return;
         }
@@ -130,7 +145,10 @@ final class StepSequence {
                     lastStepNumber + 1,
                     List.of(),
                     isPaused ? resourceIds : List.of(),
-                    isPaused ? List.of() : resourceIds));
+                    isPaused ? List.of() : resourceIds,
+                    scope,
+                    false,
+                    Optional.empty()));
             var _ = acceptEntry(entry.orElseGet(this::runEmptyStep));
             if (entry.isPresent()) {
                 return;
@@ -140,8 +158,8 @@ final class StepSequence {
                         + " again: resource_id=" + resourceIds.getFirst());
             }
         }
-        setPauses(resourceIds.subList(0, resourceIds.size() / 2), isPaused);
-        setPauses(resourceIds.subList(resourceIds.size() / 2, resourceIds.size()), isPaused);
+        setPauses(resourceIds.subList(0, resourceIds.size() / 2), scope, isPaused);
+        setPauses(resourceIds.subList(resourceIds.size() / 2, resourceIds.size()), scope, isPaused);
     }
 
     private JournalEntry runEmptyStep() {

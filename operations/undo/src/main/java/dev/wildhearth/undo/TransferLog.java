@@ -9,6 +9,7 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.Claim.Hop;
 import dev.wildhearth.world.undo.EditEffect.LocationChange;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Holding;
@@ -161,15 +162,15 @@ final class TransferLog {
     }
 
     /**
-     * Returns whether someone may have paid for {@code deposit}, which came from {@code sender}. Only a rule knows what its data
+     * Returns whether someone may have paid for the items of {@code hop}. Only a rule knows what its data
      * is worth, so a write of any counts as a payment. Containers that are public or have one owner do not pay each other.
      */
-    boolean isPurchase(Transfer deposit, Holding sender) {
-        if (dataPayerIds.contains(deposit.editId())) {
+    boolean isPurchase(Hop hop) {
+        if (dataPayerIds.contains(hop.editId())) {
             return true;
         }
-        SlotTotals totals = requireNonNull(slotTotalsByEdit.get(deposit.editId()));
-        if (totals.listPayers(sender).isEmpty()) {
+        SlotTotals totals = requireNonNull(slotTotalsByEdit.get(hop.editId()));
+        if (totals.listPayers(hop.sender()).isEmpty()) {
             return false;
         }
         return !totals.streamChangedHoldings()

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     for an older edit
  * @param skippedEditCount the edits of which nothing is reverted; a later command attempts them again
  * @param debitedPlayerIds the players from whose inventories or containers this command takes items, except the selected
- *     players and each edit's own author
+ *     players
  * @param recoveries the items that were taken from holders to which others had moved them
  * @param purchases the missing items that this command did not take, by the holder that paid for them
  * @param conflicts what was not reverted, by kind and location

@@ -114,7 +114,8 @@ final class UndoRun {
             target.readResources(listResourceIds(pendingEdits.values()), _ -> {});
         } else {
             // A step that was saved before the pause may have changed further resources.
-            while (steps.pauseResources(listResourceIds(pendingEdits.values()))) {
+            while (steps.pauseResources(
+                    listResourceIds(pendingEdits.values()), selection.createPauseScope(pendingEdits.values()))) {
                 List<RecordedEdit> machineSteps = findLastMachineSteps();
                 machineSteps.forEach(this::addEdit);
                 edits.addAll(machineSteps);
@@ -122,8 +123,8 @@ final class UndoRun {
         }
         revertPendingEdits();
         if (!isPreview) {
-            // These include the resources that an interrupted command has paused.
-            steps.resumeResources(listResourceIds(edits));
+            // These include the resources that an interrupted command has paused for the same edits.
+            steps.resumeResources(listResourceIds(edits), selection.createPauseScope(edits));
         }
         // These have no result, because nothing of them remains to be reverted.
         long cancelledEditCount =
@@ -184,7 +185,7 @@ final class UndoRun {
     private void readJournal(long afterPosition) {
         AuditQuery query = AuditQuery.ofPositions(afterPosition, history.endPosition())
                 .withFilter(DeltaFilter.ALL.withResources(List.of(JournalEntry.RESOURCE_ID)));
-        journalTrimmedPosition = clients.scanAuditTrail(query, UndoProgress.Phase.SEARCHING, onProgress, (_, delta) -> {
+        journalTrimmedPosition = history.scanRange(query, UndoProgress.Phase.SEARCHING, (_, delta) -> {
                     for (Mutation mutation : delta.mutations()) {
                         if (mutation instanceof Mutation.SetCustomData(String key, byte[] value)
                                 && key.equals(JournalEntry.DATA_KEY)) {

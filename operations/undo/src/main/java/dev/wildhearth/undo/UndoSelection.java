@@ -9,10 +9,17 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.PauseScope;
 import dev.wildhearth.world.undo.UndoKeys;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +127,24 @@ public record UndoSelection(
 
     List<Long> getPlayerIds() {
         return query.filter().playerIds();
+    }
+
+    /** Returns the scope of {@code edits}, which this selection includes. It has no times, because an age is another time in each command. */
+    PauseScope createPauseScope(Collection<RecordedEdit> edits) {
+        DeltaFilter filter = query.filter();
+        String filterKey = List.of(
+                        new TreeSet<>(filter.playerIds()),
+                        new TreeSet<>(filter.ruleIds()),
+                        Arrays.toString(filter.resourceIds()),
+                        filter.rectangle())
+                .toString();
+        LongSummaryStatistics positions =
+                edits.stream().mapToLong(edit -> edit.id().position()).summaryStatistics();
+        return new PauseScope(
+                UUID.nameUUIDFromBytes(filterKey.getBytes(StandardCharsets.UTF_8))
+                        .getMostSignificantBits(),
+                positions.getMin(),
+                positions.getMax());
     }
 
     /** Returns the machine that made {@code edit} if its owner is selected. It would otherwise repeat the step. */

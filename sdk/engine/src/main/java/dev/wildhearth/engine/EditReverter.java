@@ -67,7 +67,7 @@ final class EditReverter {
         return isAllowed ? Optional.of(reversal) : Optional.empty();
     }
 
-    /** Returns the players, other than the author, whose inventories or containers lose items by the reversal. */
+    /** Returns the players whose inventories or containers lose items by the reversal. */
     Set<Long> getDebitedPlayerIds() {
         return debitedPlayerIds;
     }
@@ -101,7 +101,7 @@ final class EditReverter {
         }
         items.streamDebitedHoldings()
                 .map(holding -> ownerIds.computeIfAbsent(holding, this::readOwnerId))
-                .filter(ownerId -> ownerId != ContainerSpec.NO_OWNER && ownerId != effect.authorId())
+                .filter(ownerId -> ownerId != ContainerSpec.NO_OWNER)
                 .forEach(debitedPlayerIds::add);
         return new Reversal(
                 effect.id(), locations.getChanges().add(items.getChanges()), items.listUsedClaims(), conflicts);

@@ -1,5 +1,7 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
@@ -7,10 +9,12 @@ import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditEffect.LocationChange;
 import dev.wildhearth.world.undo.EditEffect.ValueChange;
 import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.PauseScope;
 import dev.wildhearth.world.undo.UndoKeys;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The pauses that an undo command sets on the resources that it is reverting. No machine or block rule changes a paused
@@ -21,7 +25,7 @@ record UndoPauses(WorkingSet workingSet) {
     private static final String KEY_PREFIX = UndoKeys.PAUSE_PREFIX;
 
     /**
-     * The value is the command's run id and the operation's number. Release 0.3.0 stored a deadline under {@code run}
+     * The value is a {@link Pause}. Release 0.3.0 stored a deadline under {@code run}
      * instead. Such a pause has no effect, and the resource's next pause removes it.
      */
     private static final String RUN_KEY = KEY_PREFIX + "operation";
@@ -32,27 +36,41 @@ record UndoPauses(WorkingSet workingSet) {
     private static final String REPLACED_CONTAINERS = KEY_PREFIX + "containers/";
     private static final int PAGE_BITS = 256;
 
+    private static final Codec<Pause> PAUSE_CODEC = Codecs.derive(Pause.class);
+
+    /** {@code runId} is that of the last command to pause the resource. {@code scopes} are those of all unfinished ones. */
+    record Pause(long runId, long operationNumber, List<PauseScope> scopes) {
+        List<PauseScope> listScopesOutside(PauseScope scope) {
+            return scopes.stream().filter(other -> !scope.includes(other)).toList();
+        }
+    }
+
     /** Returns whether {@code resource} had no pause of {@code operationNumber} before. */
-    boolean pauseResource(Resource resource, long runId, long operationNumber) {
-        boolean wasPaused = isPausedBy(resource, operationNumber);
+    boolean pauseResource(Resource resource, long runId, long operationNumber, PauseScope scope) {
+        Optional<Pause> previous = findPause(resource).filter(pause -> pause.operationNumber() == operationNumber);
         if (!hasPause(resource, runId)) {
             removeEntries(resource);
+        }
+        var scopes = new ArrayList<>(List.of(scope));
+        previous.ifPresent(pause -> scopes.addAll(pause.listScopesOutside(scope)));
+        writeValue(resource, RUN_KEY, PAUSE_CODEC.encode(new Pause(runId, operationNumber, scopes)));
+        return previous.isEmpty();
+    }
+
+    /** Removes the scopes that {@code scope} includes, and returns whether that ends a pause of {@code operationNumber}. */
+    boolean resumeResource(Resource resource, long operationNumber, PauseScope scope) {
+        Optional<Pause> previous = findPause(resource).filter(pause -> pause.operationNumber() == operationNumber);
+        List<PauseScope> scopes =
+                previous.map(pause -> pause.listScopesOutside(scope)).orElse(List.of());
+        if (scopes.isEmpty()) {
+            removeEntries(resource);
+            return previous.isPresent();
         }
         writeValue(
                 resource,
                 RUN_KEY,
-                ByteBuffer.allocate(2 * Long.BYTES)
-                        .putLong(runId)
-                        .putLong(operationNumber)
-                        .array());
-        return !wasPaused;
-    }
-
-    /** Returns whether {@code resource} had a pause of {@code operationNumber}. */
-    boolean resumeResource(Resource resource, long operationNumber) {
-        boolean wasPaused = isPausedBy(resource, operationNumber);
-        removeEntries(resource);
-        return wasPaused;
+                PAUSE_CODEC.encode(new Pause(previous.orElseThrow().runId(), operationNumber, scopes)));
+        return false;
     }
 
     private void removeEntries(Resource resource) {
@@ -140,21 +158,17 @@ record UndoPauses(WorkingSet workingSet) {
     }
 
     private static boolean hasPause(Resource resource, long runId) {
-        byte[] pause = readValue(resource, RUN_KEY);
-        return pause.length > 0 && ByteBuffer.wrap(pause).getLong() == runId;
+        return findPause(resource).filter(pause -> pause.runId() == runId).isPresent();
     }
 
-    private static boolean isPausedBy(Resource resource, long operationNumber) {
-        byte[] pause = readValue(resource, RUN_KEY);
-        return pause.length > 0 && readOperationNumber(pause) == operationNumber;
-    }
-
-    private static long readOperationNumber(byte[] pause) {
-        return ByteBuffer.wrap(pause).getLong(Long.BYTES);
+    private static Optional<Pause> findPause(Resource resource) {
+        byte[] value = readValue(resource, RUN_KEY);
+        return value.length == 0 ? Optional.empty() : Optional.of(PAUSE_CODEC.decode(value));
     }
 
     private boolean hasEnded(byte[] pause) {
-        return workingSet.environment.hasUndoOperationEnded(readOperationNumber(pause));
+        return workingSet.environment.hasUndoOperationEnded(
+                PAUSE_CODEC.decode(pause).operationNumber());
     }
 
     private static byte[] readValue(Resource resource, String key) {

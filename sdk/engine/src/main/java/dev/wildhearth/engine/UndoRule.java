@@ -63,12 +63,14 @@ record UndoRule(UndoStep step) {
         var pauses = new UndoPauses(workingSet);
         long addedCount = 0;
         for (ResourceId id : step.pausedIds()) {
-            if (pauses.pauseResource(workingSet.getResource(id, false), step.runId(), operation.getCurrentNumber())) {
+            if (pauses.pauseResource(
+                    workingSet.getResource(id, false), step.runId(), operation.getCurrentNumber(), step.pauseScope())) {
                 addedCount++;
             }
         }
         for (ResourceId id : step.resumedIds()) {
-            if (pauses.resumeResource(workingSet.getResource(id, false), operation.getCurrentNumber())) {
+            if (pauses.resumeResource(
+                    workingSet.getResource(id, false), operation.getCurrentNumber(), step.pauseScope())) {
                 addedCount--;
             }
         }

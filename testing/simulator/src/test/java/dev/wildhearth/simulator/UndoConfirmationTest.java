@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.undo.UnconfirmedPlayersException;
+import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoReport;
+import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
@@ -68,6 +70,25 @@ class UndoConfirmationTest {
 
         assertThatThrownBy(() -> revertThief(List.of())).isInstanceOf(UnconfirmedPlayersException.class);
         assertThat(world.countItems(HOLDER_ID, GOLD)).isEqualTo(16);
+    }
+
+    @Test
+    void restoreStopsBeforeTakingFromAnAuthorWhomThePreviewDidNotName() {
+        world.depositItems(THIEF_ID, sharedChest, GOLD, 16);
+        UndoSelection selection = world.selectChunk(chest);
+        Undo undo = world.operator.undo;
+        List<Long> previewedIds = undo.previewEdits(selection, _ -> {}).debitedPlayerIds();
+        world.withdrawItems(HOLDER_ID, sharedChest, GOLD, 16);
+
+        assertThatThrownBy(() -> undo.revertConfirmedEdits(selection, previewedIds, _ -> {}))
+                .isInstanceOf(UnconfirmedPlayersException.class);
+
+        assertThat(world.countItems(HOLDER_ID, GOLD)).isEqualTo(16);
+        List<Long> confirmedIds = undo.previewEdits(selection, _ -> {}).debitedPlayerIds();
+        assertThat(confirmedIds).containsExactlyInAnyOrder(THIEF_ID, HOLDER_ID);
+        assertThat(undo.revertConfirmedEdits(selection, confirmedIds, _ -> {}).conflicts())
+                .isEmpty();
+        assertThat(world.countItems(HOLDER_ID, GOLD)).isZero();
     }
 
     @Test

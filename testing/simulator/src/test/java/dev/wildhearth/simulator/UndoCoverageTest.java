@@ -23,6 +23,7 @@ import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -125,9 +127,11 @@ class UndoCoverageTest {
         }
     }
 
+    /** The last omission of each partition is a permanent deletion, which must not hide the unconfirmed records before it. */
     @Test
-    void revertsNothingIfRecordsAreConfirmedAfterTheScan() {
-        try (var world = new ScriptedWorld(createOutageSettings())) {
+    void revertsNothingBeforeUnconfirmedRecordsThatPrecedeADeletion() {
+        try (var world = new ScriptedWorld(
+                createSettings(300 << 10).withCommitLog(createOutageSettings().commitLog()))) {
             BlockPosition chest = world.createChest(4, GOLD, 10);
             BlockPosition targetChest = world.createChest(findXInOtherPartition(world, chest), GOLD, 0);
             world.withdrawItems(THIEF_ID, chest, GOLD, 10);
@@ -137,21 +141,37 @@ class UndoCoverageTest {
                         ADMIN_ID,
                         transaction -> transaction.getChunkData(targetChest).setValue("padding", new byte[200_000]));
             });
-            var scanCount = new AtomicInteger();
-            var undo = new Undo(new UndoClients(
-                    world.cluster.servers.startClientHost(),
-                    world.cluster.servers.getSettings().world(),
-                    result -> {
-                        world.cluster.simulation.waitUntil(result::isDone, Duration.ofMinutes(5));
-                        // The second scan reads the deposit's other delta.
-                        if (result.state() == Future.State.SUCCESS
-                                && result.resultNow() instanceof AuditScan.Coverage
-                                && scanCount.incrementAndGet() == 2) {
-                            stoppedStore.ensureRunning();
-                            world.cluster.servers.waitUntilReplicated();
-                            world.cluster.runMillis(30_000);
-                        }
-                    }));
+            runPumps(world, IntStream.range(0, 8).map(index -> 128 * index + 40));
+
+            Throwable failure = catchThrowable(world::revertThief);
+            stoppedStore.ensureRunning();
+            world.cluster.servers.waitUntilReplicated();
+            world.cluster.runMillis(30_000);
+            world.revertThief();
+
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
+            assertThat(failure).isInstanceOf(UndoException.class).hasMessageContaining("unavailable store");
+        }
+    }
+
+    @Test
+    void revertsNothingIfRecordsAreConfirmedAfterTheScan() {
+        try (var world = new ScriptedWorld(createOutageSettings())) {
+            BlockPosition chest = world.createChest(4, GOLD, 10);
+            BlockPosition targetChest = world.createChest(findXInOtherPartition(world, chest), GOLD, 0);
+            world.withdrawItems(THIEF_ID, chest, GOLD, 10);
+            runWithUnconfirmedRecords(world, () -> {
+                world.depositItems(THIEF_ID, targetChest, GOLD, 6);
+                world.saveEdit(
+                        ADMIN_ID,
+                        transaction -> transaction.getChunkData(targetChest).setValue("padding", new byte[200_000]));
+            });
+            // The second scan reads the deposit's other delta.
+            Undo undo = createUndo(world, scanCount -> {
+                if (scanCount == 2) {
+                    restartStores(world);
+                }
+            });
 
             Throwable failure = catchThrowable(() -> undo.revertEdits(world.selectPlayer(THIEF_ID), _ -> {}));
             world.revertThief();
@@ -159,6 +179,65 @@ class UndoCoverageTest {
             assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
             assertThat(failure).isInstanceOf(UndoException.class).hasMessageContaining("confirmed audit records");
         }
+    }
+
+    /** The scans after the search for the edits read the journal and the later changes. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void finishesAfterOneScanOmitsUnconfirmedRecords(int completeScanCount) {
+        try (var world = new ScriptedWorld(createOutageSettings())) {
+            BlockPosition chest = world.createChest(4, GOLD, 10);
+            BlockPosition targetChest = world.createChest(findXInOtherPartition(world, chest), GOLD, 0);
+            world.withdrawItems(THIEF_ID, chest, GOLD, 10);
+            List<ClusterNode> stores = world.cluster.servers.getNodes(Role.CHUNKSTORE);
+            world.cluster.runMillis(5000);
+            stores.get(1).crashProcess();
+            world.saveEdit(THIEF_ID, transaction -> {
+                transaction.getActorInventory().moveItems(ItemStack.of(GOLD, 6), transaction.getContainer(targetChest));
+                transaction.getChunkData(targetChest).setValue("balance", new byte[] {6});
+            });
+            world.saveEdit(
+                    ADMIN_ID,
+                    transaction -> transaction.getChunkData(targetChest).setValue("padding", new byte[200_000]));
+            world.cluster.runMillis(10_000);
+            Undo undo = createUndo(world, scanCount -> {
+                if (scanCount == completeScanCount) {
+                    stores.get(2).crashProcess();
+                    stores.get(1).ensureRunning();
+                    world.cluster.runMillis(10_000);
+                } else if (scanCount == completeScanCount + 1) {
+                    restartStores(world);
+                }
+            });
+
+            Throwable failure = catchThrowable(() -> undo.revertEdits(world.selectPlayer(THIEF_ID), _ -> {}));
+            restartStores(world);
+
+            assertThat(world.revertThief().conflicts())
+                    .as("failure=%s", failure)
+                    .isEmpty();
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
+        }
+    }
+
+    private static void restartStores(ScriptedWorld world) {
+        world.cluster.servers.getNodes(Role.CHUNKSTORE).forEach(ClusterNode::ensureRunning);
+        world.cluster.servers.waitUntilReplicated();
+        world.cluster.runMillis(30_000);
+    }
+
+    /** Returns an undo that calls {@code onScanEnd} with the number of its scans so far. */
+    private static Undo createUndo(ScriptedWorld world, IntConsumer onScanEnd) {
+        var scanCount = new AtomicInteger();
+        return new Undo(new UndoClients(
+                world.cluster.servers.startClientHost(),
+                world.cluster.servers.getSettings().world(),
+                result -> {
+                    world.cluster.simulation.waitUntil(result::isDone, Duration.ofMinutes(5));
+                    if (result.state() == Future.State.SUCCESS && result.resultNow() instanceof AuditScan.Coverage) {
+                        onScanEnd.accept(scanCount.incrementAndGet());
+                    }
+                }));
     }
 
     /** With a negative step, the time omits a theft. With a positive one, it selects the older withdrawal. */
@@ -276,12 +355,15 @@ class UndoCoverageTest {
     private static void evictMachineSteps(ScriptedWorld world) {
         WorldSettings settings = world.cluster.servers.getSettings().world();
         int sandPartition = settings.getPartition(SAND_POSITION.getChunkId());
-        List<Integer> pumpXs = IntStream.range(1, 8)
-                .map(index -> 128 * index + 4)
-                .filter(x -> settings.getPartition(createPosition(x).getChunkId()) != sandPartition)
-                .boxed()
-                .toList();
-        for (int x : pumpXs) {
+        runPumps(
+                world,
+                IntStream.range(1, 8)
+                        .map(index -> 128 * index + 4)
+                        .filter(x -> settings.getPartition(createPosition(x).getChunkId()) != sandPartition));
+    }
+
+    private static void runPumps(ScriptedWorld world, IntStream pumpXs) {
+        for (int x : pumpXs.toArray()) {
             BlockPosition source = world.createChest(x, GOLD, 256);
             BlockPosition target = world.createChest(x + 1, GOLD, 0);
             world.saveEdit(ADMIN_ID, transaction -> transaction.setMachine(source, createPump(source, target)));
@@ -294,10 +376,14 @@ class UndoCoverageTest {
     }
 
     private static SimulationSettings createSettings() {
+        return createSettings(16 << 10);
+    }
+
+    private static SimulationSettings createSettings(long auditBytes) {
         return createSettings(
                 SimulationSettings.DEFAULTS.world(),
                 new ChunkStoreSettings(
-                        64 << 20, 1 << 20, Duration.ofMillis(500), 512, 16 << 10, Duration.ofDays(30), 64 << 20, 1));
+                        64 << 20, 1 << 20, Duration.ofMillis(500), 512, auditBytes, Duration.ofDays(30), 64 << 20, 1));
     }
 
     private static SimulationSettings createSettings(WorldSettings world, ChunkStoreSettings chunkStore) {

@@ -37,6 +37,12 @@ class UndoFaultTest {
             .toList();
     private static final int MAX_FAULTY_RUN_COUNT = 12;
 
+    private enum ClockSteps {
+        NONE,
+        AFTER_UNDO_STEPS,
+        ALSO_DURING_SCANS
+    }
+
     /** Ends an undo as the death of its process would. */
     private static final class InterruptedUndoException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -45,28 +51,35 @@ class UndoFaultTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void revertingEveryEditThroughFaultsAndInterruptionsYieldsTheNewWorld(long seed) {
-        runUndos(seed, false, false);
+        runUndos(seed, false, ClockSteps.NONE);
     }
 
     /** Machines that keep running make the order of reversal arbitrary, so only the invariants are promised. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void revertingStepsOfRunningMachinesConservesItems(long seed) {
-        runUndos(seed, true, false);
+        runUndos(seed, true, ClockSteps.NONE);
     }
 
     @Test
     void revertsEveryEditAfterManyInterruptions() {
-        runUndos(22, false, false);
+        runUndos(22, false, ClockSteps.NONE);
     }
 
     @ParameterizedTest
     @MethodSource("listClockSeeds")
     void revertsEveryEditWhileAllWallClocksStep(long seed) {
-        runUndos(seed, false, true);
+        runUndos(seed, false, ClockSteps.AFTER_UNDO_STEPS);
     }
 
-    private static void runUndos(long seed, boolean startsWithNewestEdits, boolean stepsClocks) {
+    @ParameterizedTest
+    @MethodSource("listClockSeeds")
+    void revertsEveryEditWhileAllWallClocksStepDuringScans(long seed) {
+        runUndos(seed, false, ClockSteps.ALSO_DURING_SCANS);
+    }
+
+    private static void runUndos(long seed, boolean startsWithNewestEdits, ClockSteps clockSteps) {
+        boolean stepsClocks = clockSteps != ClockSteps.NONE;
         var simulation = new Simulation(seed);
         var cluster = new SimulatedCluster(simulation, SimulationSettings.DEFAULTS, ServerAssembly::new);
         try (var evidence = new RunEvidence(cluster)) {
@@ -94,10 +107,20 @@ class UndoFaultTest {
                     stepWallClocks(cluster);
                 }
             };
+            Runnable onScanPage = () -> {
+                if (clockSteps == ClockSteps.ALSO_DURING_SCANS
+                        && cluster.getChoices().drawEvent(0.02)) {
+                    stepWallClocks(cluster);
+                }
+            };
             for (int runCount = 1; runCount <= MAX_FAULTY_RUN_COUNT; runCount++) {
                 long startMillis = startsWithNewestEdits ? endMillis - runCount * 1200L : 0;
                 runInterruptibleUndo(
-                        operator, selection.withTimeRange(startMillis, Long.MAX_VALUE), cluster.getChoices(), onStep);
+                        operator,
+                        selection.withTimeRange(startMillis, Long.MAX_VALUE),
+                        cluster.getChoices(),
+                        onStep,
+                        onScanPage);
                 if (!startsWithNewestEdits) {
                     simulation.runFor(cluster.getChoices().drawDuration(100, 1500));
                 }
@@ -131,7 +154,8 @@ class UndoFaultTest {
     }
 
     static LongStream listClockSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("undo.seedCount", 3));
+        return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("undo.seedCount", 3)), LongStream.of(26))
+                .distinct();
     }
 
     static LongStream listSeeds() {
@@ -141,11 +165,13 @@ class UndoFaultTest {
     }
 
     private static void runInterruptibleUndo(
-            UndoOperator operator, UndoSelection selection, Choices choices, Runnable onStep) {
+            UndoOperator operator, UndoSelection selection, Choices choices, Runnable onStep, Runnable onScanPage) {
         try {
             operator.undo.revertEdits(selection, progress -> {
                 if (progress.phase() == UndoProgress.Phase.REVERTING) {
                     onStep.run();
+                } else {
+                    onScanPage.run();
                 }
                 if (progress.phase() == UndoProgress.Phase.REVERTING && choices.drawEvent(0.3)) {
                     throw new InterruptedUndoException();

@@ -188,17 +188,19 @@ class UndoItemsTest {
         assertThat(world.countItems(stoneChest, STONE)).isEqualTo(8);
     }
 
-    @Test
-    void followsItemsThroughASkippedEdit() {
+    /** Data other than a trade offer may be a payment. */
+    @ParameterizedTest
+    @CsvSource({"offer, true", OFFER_KEY + ", false"})
+    void followsItemsThroughASkippedEdit(String key, boolean takesFromBuyers) {
         world.withdrawItems(THIEF_ID, chest, GOLD, 30);
         world.saveEdit(THIEF_ID, transaction -> {
-            transaction.getPlayerData(THIEF_ID).setValue("offer", new byte[] {1});
+            transaction.getPlayerData(THIEF_ID).setValue(key, new byte[] {1});
             transaction.getActorInventory().moveItems(ItemStack.of(GOLD, 30), transaction.getInventory(HOLDER_ID));
         });
         world.saveEdit(
-                HOLDER_ID, transaction -> transaction.getPlayerData(THIEF_ID).setValue("offer", new byte[] {2}));
+                HOLDER_ID, transaction -> transaction.getPlayerData(THIEF_ID).setValue(key, new byte[] {2}));
 
-        world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(true));
+        world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(takesFromBuyers));
 
         assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
     }
@@ -231,6 +233,38 @@ class UndoItemsTest {
                                 ? List.of()
                                 : List.of(new UndoReport.Recovery(
                                         ResourceId.ofPlayer(CUSTOMER_ID).toString(), GOLD, 0, 20)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void takesFromABuyerWhoCollectsFromAMailboxOnlyOnRequest(boolean usesRecord, boolean takesFromBuyers) {
+        world.grantItems(CUSTOMER_ID, STONE, 5);
+        world.saveEdit(
+                CUSTOMER_ID,
+                transaction -> transaction
+                        .createRecord("mailbox")
+                        .createContainer("items", new ContainerSpec(4, 64, CUSTOMER_ID)));
+        Function<Transaction, Inventory> openMailbox = transaction -> usesRecord
+                ? transaction.getRecord("mailbox").getContainer("items")
+                : transaction.getContainer(otherChest);
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.saveEdit(CUSTOMER_ID, transaction -> {
+            Inventory seller = transaction.getInventory(THIEF_ID);
+            seller.moveItems(ItemStack.of(GOLD, 20), openMailbox.apply(transaction));
+            transaction.getActorInventory().moveItems(ItemStack.of(STONE, 5), seller);
+            transaction.getPlayerData(CUSTOMER_ID).setValue("purchaseCount", new byte[] {1});
+        });
+        world.saveEdit(
+                CUSTOMER_ID,
+                transaction -> openMailbox
+                        .apply(transaction)
+                        .moveItems(ItemStack.of(GOLD, 20), transaction.getActorInventory()));
+
+        UndoReport report =
+                world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(takesFromBuyers));
+
+        assertThat(world.countItems(CUSTOMER_ID, GOLD)).isEqualTo(takesFromBuyers ? 0 : 20);
+        assertThat(report.purchases()).hasSize(takesFromBuyers ? 0 : 1);
     }
 
     @ParameterizedTest

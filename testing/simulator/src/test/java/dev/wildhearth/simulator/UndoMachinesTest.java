@@ -251,6 +251,33 @@ class UndoMachinesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void pauseOutlastsAnotherUndoOfItsChunk(boolean selectsSamePlayer, boolean interruptsBoth) {
+        UndoSelection firstSelection = world.selectPlayer(THIEF_ID);
+        world.withdrawItems(THIEF_ID, chest, GOLD, 250);
+        world.saveEdit(OWNER_ID, transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest)));
+        long playerId = selectsSamePlayer ? THIEF_ID : HOLDER_ID;
+        UndoSelection secondSelection = world.selectPlayer(playerId).withAfterPosition(world.fetchLogPosition());
+        world.saveEdit(playerId, transaction -> transaction.setBlock(createPosition(12), STONE));
+        interruptAfterFirstStep(firstSelection);
+        long movedCount = world.countItems(otherChest, GOLD);
+        if (interruptsBoth) {
+            world.saveEdit(playerId, transaction -> transaction.setBlock(createPosition(13), STONE));
+            interruptAfterFirstStep(secondSelection);
+        }
+
+        UndoReport report = world.operator.revertEdits(secondSelection);
+
+        world.cluster.runMillis(3000);
+        assertThat(world.countItems(otherChest, GOLD)).isEqualTo(movedCount);
+        assertThat(report.pausedResourceCount()).isEqualTo(2);
+        assertThat(world.operator.revertEdits(firstSelection).pausedResourceCount())
+                .isZero();
+        world.cluster.runMillis(3000);
+        assertThat(world.countItems(otherChest, GOLD)).isGreaterThan(movedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0, 1", "0, -1", "1, 1", "1, -1"})
     void pauseHoldsAfterAWorkersClockSteps(int workerIndex, int hourCount) {
         world.operator.undo.abortOperation();

@@ -46,6 +46,13 @@ class UndoPropertyTest {
         runHistory(seed, List.of(Operation.WITHDRAW, Operation.TRADE, Operation.TRADE), false);
     }
 
+    /** These seeds add no operation to the thefts. */
+    @ParameterizedTest
+    @MethodSource("listTheftSeeds")
+    void defaultCommandsRevertTheftsWithoutConflicts(long seed) {
+        runHistory(seed, THEFTS, false);
+    }
+
     private void runHistory(long seed, List<Operation> commonOperations, boolean takesFromBuyers) {
         var random = new SplittableRandom(seed);
         var economy = new RandomEconomy(world, random);
@@ -83,6 +90,7 @@ class UndoPropertyTest {
                 economy,
                 UndoSelection.ofPlayers(Stream.concat(PLAYER_IDS.stream(), Stream.of(ADMIN_ID))
                                 .toList())
+                        .withTakesFromBuyers(takesFromBuyers)
                         .withAfterPosition(positions.getFirst()));
         // An earlier command's partial reversal is final, and remains a conflict.
         if (undoCount == 0 || report.conflicts().isEmpty()) {
@@ -94,6 +102,10 @@ class UndoPropertyTest {
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(Long.getLong("undo.firstSeed", 1), Long.getLong("undo.propertySeedCount", 100));
+    }
+
+    static LongStream listTheftSeeds() {
+        return listSeeds().filter(seed -> seed % 5 == 0);
     }
 
     private UndoReport runCommand(RandomEconomy economy, UndoSelection selection) {

@@ -9,7 +9,7 @@ import dev.wildhearth.world.undo.UndoStep;
 /** An administrator sends a request to a worker, and waits for its reply before sending another. */
 public final class UndoProtocol {
     public static final Protocol<Request, Reply> PROTOCOL =
-            Protocol.of("undo", 3, Request.class, Reply.class, Role.ADMIN);
+            Protocol.of("undo", 4, Request.class, Reply.class, Role.ADMIN);
 
     private UndoProtocol() {}
 

@@ -15,7 +15,7 @@ import java.util.List;
  * entry, and its audit trail holds the earlier ones for as long as it holds the edits that they reverted.
  *
  * @param operation the state after the step
- * @param debitedPlayerIds the players from whom the step took items, other than each edit's author. If the step stopped before an
+ * @param debitedPlayerIds the players from whom the step took items. If the step stopped before an
  *     edit for lack of a confirmation, they include those of that edit.
  */
 public record JournalEntry(

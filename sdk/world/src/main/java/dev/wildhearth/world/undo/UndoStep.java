@@ -11,10 +11,11 @@ import java.util.stream.Stream;
  * @param runId random for each undo command
  * @param stepNumber the step runs only if the journal has the preceding number
  * @param pausedIds the resources that no machine or block rule may change until their pause or its {@link UndoOperation} ends
- * @param resumedIds the resources whose pause ends
+ * @param resumedIds the resources whose pause ends, unless it also has a scope that {@code pauseScope} does not include
+ * @param pauseScope the edits for which the step pauses or resumes resources
  * @param abortsOperation whether all pauses end
  * @param confirmedPlayerIds if present, the step stops before an edit whose reversal would take items from a player who is
- *     neither among these nor its author
+ *     not among these
  */
 public record UndoStep(
         long runId,
@@ -22,6 +23,7 @@ public record UndoStep(
         List<EditEffect> effects,
         List<ResourceId> pausedIds,
         List<ResourceId> resumedIds,
+        PauseScope pauseScope,
         boolean abortsOperation,
         Optional<List<Long>> confirmedPlayerIds) {
     public UndoStep(
@@ -30,7 +32,7 @@ public record UndoStep(
             List<EditEffect> effects,
             List<ResourceId> pausedIds,
             List<ResourceId> resumedIds) {
-        this(runId, stepNumber, effects, pausedIds, resumedIds, false, Optional.empty());
+        this(runId, stepNumber, effects, pausedIds, resumedIds, PauseScope.NONE, false, Optional.empty());
     }
 
     /** Returns the chunk whose worker should run the step. */
