@@ -10,7 +10,13 @@ omitted all four partitions up to position 895. It took that for retention, skip
 The scans of later changes, of transfers and of the journal are now `CheckedScan`s too, so the command fails and can be repeated. Such a scan may read millions of
 machine steps, so `CheckedScan` stores ranges of versions instead of one entry for each delta.
 
-Tests: `UndoCoverageTest.finishesAfterOneScanOmitsUnconfirmedRecords`. Its first version left the store down, and passed without the fix, because the next
+Seed 26 still failed after that, and passed after an unrelated change of the schedule, so it was examined at the older commit. The check took an omission for permanent
+whenever all stores answered. But a returned store answers before it has confirmed what it fetched, and the command went on with 1,650 of 1,837 edits.
+An omission now counts as temporary also if no copy has deleted it, or if every copy has an omitted delta. Records that stay disputed although no copy
+lacks them therefore make an undo of their range fail, which is safer than a partial reversal.
+
+Tests: `UndoCoverageTest.revertsNothingWhileAReturnedStoreConfirmsRecords`, which cuts the link between two stores to delay the confirmation, and
+`UndoCoverageTest.finishesAfterOneScanOmitsUnconfirmedRecords`. Its first version left the store down, and passed without the fix, because the next
 checked scan then failed. The store must return after one scan. The bug was shown in the simulator only.
 
-`revertsNothingBeforeUnconfirmedRecordsThatPrecedeADeletion` covers the second gap of undo-28. It returns 4 of 10 items if `CheckedScan` ignores `hasOmittedDelta`.
+`revertsNothingBeforeUnconfirmedRecordsThatPrecedeADeletion` covers the second gap of undo-28. It returns 4 of 10 items if `CheckedScan` ignores the omitted deltas that a copy still has.

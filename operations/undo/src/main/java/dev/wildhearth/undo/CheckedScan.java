@@ -3,11 +3,13 @@ package dev.wildhearth.undo;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditId;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -61,11 +63,6 @@ final class CheckedScan {
         AuditQuery range = query.withPositions(startPosition - 1, query.endPosition());
         int index = clients.queryPartitions(partitions, partition -> checkUnconfirmedRecords(partition, range))
                 .indexOf(true);
-        if (index >= 0) {
-            throw new UndoException("only an unavailable store can confirm audit records that the undo needs; check"
-                    + " `cluster status`, and run the command again once it has returned: partition="
-                    + partitions.get(index));
-        }
         // A store that answers now may have returned after the scan.
         var hasNewDelta = new AtomicBoolean();
         Map<Integer, Long> missingPositions = clients.scanAuditTrail(
@@ -79,28 +76,36 @@ final class CheckedScan {
             throw new UndoException(
                     "a store has confirmed audit records since the undo read them; run the command again");
         }
+        if (index >= 0) {
+            throw new UndoException(
+                    "an unavailable store, or one that has just returned, must confirm audit records that the undo needs; check"
+                            + " `cluster status`, and run the command again once it serves: partition="
+                            + partitions.get(index));
+        }
     }
 
     /**
-     * Completes with whether a copy does not answer, and may confirm an omission: either no other copy has deleted the last
-     * omitted record, or one still has an omitted delta of {@code range}.
+     * Completes with whether the stores may still confirm an omission: no copy has deleted the last omitted record, every copy
+     * has an omitted delta of {@code range}, or one has and another does not answer.
      */
     private CompletableFuture<Boolean> checkUnconfirmedRecords(int partition, AuditQuery range) {
         long missingPosition = coverage.missingPositions().getOrDefault(partition, 0L);
-        var hasOmittedDelta = new AtomicBoolean();
+        List<NodeId> stores = clients.listServingStores(partition);
+        var storesWithOmissions = new HashSet<NodeId>();
         var isDeleted = new AtomicBoolean();
-        CompletableFuture<?>[] reads = clients.listServingStores(partition).stream()
+        CompletableFuture<?>[] reads = stores.stream()
                 .map(store -> clients.getStores()
-                        .readAuditTrail(
-                                store,
-                                partition,
-                                range,
-                                record -> hasOmittedDelta.compareAndSet(false, isOmitted(record)))
+                        .readAuditTrail(store, partition, range, record -> {
+                            if (isOmitted(record)) {
+                                storesWithOmissions.add(store);
+                            }
+                        })
                         .thenAccept(
                                 trimmedPosition -> isDeleted.compareAndSet(false, trimmedPosition >= missingPosition)))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(reads)
-                .handle((_, failure) -> failure != null && (hasOmittedDelta.get() || !isDeleted.get()));
+                .handle((_, failure) ->
+                        !isDeleted.get() || storesWithOmissions.size() >= (failure == null ? stores.size() : 1));
     }
 
     private boolean isOmitted(AuditRecord record) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.wildhearth.chunkstore.ChunkStoreSettings;
+import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.commitlog.CommitLogSettings;
 import dev.wildhearth.runtime.Role;
@@ -178,6 +179,43 @@ class UndoCoverageTest {
 
             assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
             assertThat(failure).isInstanceOf(UndoException.class).hasMessageContaining("confirmed audit records");
+        }
+    }
+
+    /** Every store answers some time before the records are confirmed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertsNothingWhileAReturnedStoreConfirmsRecords(boolean deletesLaterRecords) {
+        try (var world = new ScriptedWorld(
+                createSettings(300 << 10).withCommitLog(createOutageSettings().commitLog()))) {
+            BlockPosition chest = world.createChest(4, GOLD, 10);
+            BlockPosition targetChest = world.createChest(findXInOtherPartition(world, chest), GOLD, 0);
+            world.withdrawItems(THIEF_ID, chest, GOLD, 10);
+            ClusterNode stoppedStore = runWithUnconfirmedRecords(world, () -> {
+                world.depositItems(THIEF_ID, targetChest, GOLD, 6);
+                world.saveEdit(
+                        ADMIN_ID,
+                        transaction -> transaction.getChunkData(targetChest).setValue("padding", new byte[200_000]));
+            });
+            if (deletesLaterRecords) {
+                runPumps(world, IntStream.range(0, 8).map(index -> 128 * index + 40));
+            }
+
+            // Both other stores fetch from the first, and each needs the other for its confirmation.
+            ClusterNode otherStore =
+                    world.cluster.servers.getNodes(Role.CHUNKSTORE).get(1);
+            world.cluster.simulation.getNetwork().partition(List.of(otherStore.getId()), List.of(stoppedStore.getId()));
+            stoppedStore.setRows(new MemoryRowStore());
+            stoppedStore.ensureRunning();
+            world.cluster.runMillis(20_000);
+
+            Throwable failure = catchThrowable(world::revertThief);
+            world.cluster.simulation.getNetwork().heal();
+            restartStores(world);
+            world.revertThief();
+
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(10);
+            assertThat(failure).isInstanceOf(UndoException.class).hasMessageContaining("must confirm");
         }
     }
 
