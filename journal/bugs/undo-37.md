@@ -10,9 +10,10 @@ With the thefts in two chunks, nothing moved.
 | Refuse any other undo while one is unfinished | Needs the same test for "the same undo", and blocks urgent undos elsewhere. Not built. |
 | Identify an undo by its whole selection | An age such as `2h`, and each preview of the console, names another time, so no rerun would match. Not built. |
 | Identify it by players, rules and area only | Leaves the second case. Not built. |
-| Those, and the log positions of its oldest and newest pending edit (`PauseScope`) | Chosen. A pause lists the scopes of all unfinished commands, and a command removes those that its own includes. |
+| Those, and the log positions of its oldest and newest edit (`PauseScope`) | Chosen. A pause lists the scopes of all unfinished commands, and a command removes those that its own includes. |
 
-A wider filter, such as a second `--player`, does not end the pause although it reverts the same edits. That errs on the safe side: the
+That alone failed `UndoIT`, which repeats an interrupted undo with an `--area` that contains all its edits. A scope therefore also has a hash of the
+players' edits, which may match instead of the filter. A filter that selects further edits, such as a second `--player`, does not end the pause. That errs on the safe side: the
 report gives `paused_resource_count`, and the original command ends the pause without reverting more.
 
 Test: `UndoMachinesTest.pauseOutlastsAnotherUndoOfItsChunk`. Without the fix, each of its four cases moves 31 items.

@@ -114,8 +114,7 @@ final class UndoRun {
             target.readResources(listResourceIds(pendingEdits.values()), _ -> {});
         } else {
             // A step that was saved before the pause may have changed further resources.
-            while (steps.pauseResources(
-                    listResourceIds(pendingEdits.values()), selection.createPauseScope(pendingEdits.values()))) {
+            while (steps.pauseResources(listResourceIds(pendingEdits.values()), selection.createPauseScope(edits))) {
                 List<RecordedEdit> machineSteps = findLastMachineSteps();
                 machineSteps.forEach(this::addEdit);
                 edits.addAll(machineSteps);

@@ -140,11 +140,15 @@ public record UndoSelection(
                 .toString();
         LongSummaryStatistics positions =
                 edits.stream().mapToLong(edit -> edit.id().position()).summaryStatistics();
-        return new PauseScope(
-                UUID.nameUUIDFromBytes(filterKey.getBytes(StandardCharsets.UTF_8))
-                        .getMostSignificantBits(),
-                positions.getMin(),
-                positions.getMax());
+        long playerEditHash = edits.stream()
+                .filter(edit -> !edit.getCause().isMachineStep())
+                .mapToLong(edit -> computeHash(edit.id().toString()))
+                .sum();
+        return new PauseScope(computeHash(filterKey), playerEditHash, positions.getMin(), positions.getMax());
+    }
+
+    private static long computeHash(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
     }
 
     /** Returns the machine that made {@code edit} if its owner is selected. It would otherwise repeat the step. */
