@@ -80,6 +80,30 @@
         </configuration>
       </plugin>
       <plugin>
+        <!-- Failsafe adds each execution's results to this summary, which must not have an earlier run's failures. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>delete-test-summary</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/failsafe-reports</directory>
+                  <includes>
+                    <include>failsafe-summary.xml</include>
+                  </includes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <!-- Runs the *IT tests, which start nodes as separate processes. -->
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
