@@ -2,6 +2,7 @@ package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.JvmOptionCheck;
 import dev.wildhearth.launcher.RestartTurn;
 import dev.wildhearth.node.ClusterSettings;
 import dev.wildhearth.node.HeapCheck;
@@ -52,6 +53,7 @@ final class RestartCommand implements Runnable {
     }
 
     private void restartNode(Cluster cluster, NodeId nodeId) {
+        JvmOptionCheck.requireStartableJvm(cluster.getDirectory(), nodeId);
         if (nodeId.role() == Role.WORKER) {
             PluginCheck.requireLoadablePlugins(cluster.getDirectory(), nodeId);
         }

@@ -50,6 +50,28 @@ class HeapSettingsIT {
     }
 
     @Test
+    void refusesRestartWithSettingsThatNoJvmAccepts(@TempDir Path root) throws IOException {
+        CommandResult.runCommand(root, "cluster init " + TestClusters.LAYOUT_OPTIONS)
+                .assertSuccess();
+        try (var cluster = new RunningCluster(root)) {
+            ClusterDirectory directory = cluster.getCluster().getDirectory();
+            ClusterConfig original = directory.loadConfig();
+            long expectedPid = cluster.getCluster().findPid(STORE_ID).orElseThrow();
+
+            for (ClusterConfig config : List.of(
+                    original.withField("jvm.options.chunkstore", "[-XX:+UseMistypedFlag]"),
+                    original.withField("jvm.options.chunkstore", "[-Xms900g]"),
+                    original.withField("jvm.cpu_list", "4000-4003"))) {
+                directory.saveConfig(config);
+                CommandResult result = cluster.runCommand("cluster restart --id chunkstore-0");
+
+                assertThat(cluster.getCluster().findPid(STORE_ID)).hasValue(expectedPid);
+                result.assertFailure("jvm.options", "jvm.cpu_list", "chunkstore-0");
+            }
+        }
+    }
+
+    @Test
     void refusesNodeThatWouldShrinkHeapBelowCache(@TempDir Path root) {
         CommandResult.runCommand(root, "cluster init " + TestClusters.LAYOUT_OPTIONS)
                 .assertSuccess();
