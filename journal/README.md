@@ -78,6 +78,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 
 ### Overload and recovery
 
+- [Credits](design/credits.md)
 - [An overloaded town](design/overload.md)
 - [The login queue](design/login-queue.md)
 - [Showing overload to operators](design/overload-status.md)
