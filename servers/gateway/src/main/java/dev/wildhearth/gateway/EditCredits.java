@@ -46,15 +46,21 @@ final class EditCredits {
     private static final double MAX_EARNED_CREDITS_PER_EDIT = 0.4;
 
     /**
-     * On saturated cores much of the wait is spread over leases, redirects and queues that empty now and then. Once edits
-     * are refused, the whole latency therefore has a target too, which is this multiple of the queue's.
+     * On saturated cores most of the wait is spread over leases, redirects and queues that empty now and then. A heavy
+     * player's whole latency therefore has a target too, which is this multiple of the queue's.
      */
     private static final int LATENCY_TARGET_FACTOR = 3;
 
     /** With fewer edits in flight, the latency is not the player's own doing, and may be that of a slow disk. */
     private static final int MIN_PIPELINED_EDITS = 2;
 
+    /** A standing queue of this length shows that a long latency is not only due to a slow disk or a failover. */
+    private static final long SATURATION_NANOS = TARGET_NANOS / 4;
+
     private static final int ORDINARY_EDITS_PER_SECOND = 5;
+
+    /** A player who is this many edits beyond the ordinary rate and its burst is heavy. A stall delivers fewer at once. */
+    private static final int HEAVY_DEBT = 24;
 
     private final TokenBucket ordinaryEdits = new TokenBucket(ORDINARY_EDITS_PER_SECOND, MAX_SPARE_CREDITS);
     private State state = State.UNLIMITED;
@@ -62,6 +68,8 @@ final class EditCredits {
     private long stateStartNanos;
     private long lastOverloadNanos;
     private long lastCompletionNanos;
+    private long lastSaturationNanos;
+    private boolean isHeavy;
 
     boolean isLimited() {
         return state != State.UNLIMITED;
@@ -85,7 +93,12 @@ final class EditCredits {
 
     /** Classifies a new edit by the player's recent rate. */
     Pace chargePace(long nowNanos) {
-        return ordinaryEdits.tryConsume(1, nowNanos) ? Pace.ORDINARY : Pace.BULK;
+        double balance = ordinaryEdits.getBalance(nowNanos);
+        isHeavy = balance <= -HEAVY_DEBT;
+        if (balance > -HEAVY_DEBT - MAX_SPARE_CREDITS) {
+            ordinaryEdits.consume(1);
+        }
+        return balance >= 1 ? Pace.ORDINARY : Pace.BULK;
     }
 
     /** Returns whether an edit that arrived at {@code arrivalNanos} has waited too long because of a lasting overload. */
@@ -100,6 +113,9 @@ final class EditCredits {
      * reply would come too late for that, because it waits in the growing queue.
      */
     boolean recordAdmission(long queueDelayNanos, int inFlightCount, long nowNanos) {
+        if (queueDelayNanos > SATURATION_NANOS) {
+            lastSaturationNanos = nowNanos;
+        }
         if (queueDelayNanos <= TARGET_NANOS) {
             return false;
         }
@@ -122,17 +138,20 @@ final class EditCredits {
             long gatewayDelayNanos, long workerDelayNanos, long latencyNanos, int inFlightCount, long nowNanos) {
         long delayNanos = gatewayDelayNanos + workerDelayNanos;
         // An edit's own delay is part of the overload, however long no other edit has completed.
-        long ownDelayNanos = state == State.REFUSING ? gatewayDelayNanos + latencyNanos : delayNanos;
+        boolean usesLatency =
+                state == State.REFUSING || (isHeavy && nowNanos - lastSaturationNanos <= PERSISTENCE_NANOS);
+        long ownDelayNanos = usesLatency ? gatewayDelayNanos + latencyNanos : delayNanos;
         if (isLimited() && nowNanos - ownDelayNanos - lastOverloadNanos > PERSISTENCE_NANOS) {
             state = State.UNLIMITED;
             window = EditWindow.SIZE;
-        } else if (inFlightCount >= MIN_PIPELINED_EDITS) {
+        }
+        if (inFlightCount >= MIN_PIPELINED_EDITS && (isLimited() || isHeavy)) {
             delayNanos = Math.max(delayNanos, ownDelayNanos / LATENCY_TARGET_FACTOR);
         }
         if (delayNanos > TARGET_NANOS) {
             // Edits that wait for the gateway's loop are not counted yet, so their player cannot be seen to fill a
             // window.
-            recordOverload(gatewayDelayNanos > TARGET_NANOS, inFlightCount, nowNanos);
+            recordOverload(isHeavy || gatewayDelayNanos > TARGET_NANOS, inFlightCount, nowNanos);
         }
         if (state == State.THROTTLED || state == State.REFUSING) {
             double step = GAIN * (1 - (double) delayNanos / TARGET_NANOS);
