@@ -16,7 +16,21 @@ capacity phase was an overload. They had the first version of the credits, witho
 
 So the scheduling changes gain no goodput by themselves. The input queue, the timing of receipts and the output's equal share were not measured apart.
 
-FINAL_RUNS
+The next two ran alone, with four server cores. Other tenants of the host delayed the processors by 128 s in 501 s, and by 16 s in 386 s. All invariants held, and no node was judged slow.
+
+| Version | Goodput ratio: double, peak, with a crash | The town's, at the peak | p99 to an outcome | p99 after the two overloads | Failed at capacity |
+|---|---|---|---|---|---|
+| 6d738e2b, which passed every simulated case | 0.47, 0.42, 0.41 | 0.16 | 6.4 to 8.6 s | 479 to 1,146 ms | 0.6% |
+| With heavy players throttled by their latency | 1.11, 1.37, 0.82 | 0.72 | 2.4 to 3.4 s | 206 to 357 ms | 0.02% |
+| The scenario's limit | 1, 1, 0.6 | 0.6 | 2 s | 200 ms | 0 |
+
+**One signal was not enough.** In the first of these, edits spent 0.6 to 1.2 s between the gateway's loop and their reply, while the queueing delays were mostly below 100 ms.
+The likely reason is that on shared cores the backlog moves among the gateway, the worker and the leases, and each queue empties now and then. The simulator gives each node its own CPU,
+and did not show this. So a heavy player's own latency drives the window, and the signal only shows that the cause is no slow disk. With a threshold of 20 edits instead of 32,
+the burst after a gateway's pause made ordinary players heavy, and 6 of their edits were refused. The change also gave the simulated cases 800, 0.81, 3.2 s and 1,213, 0.69, 2.7 s.
+
+The scenario still fails its last three columns, and some edit took over 10 s. The tail was not traced. The suspects are each overload's first 1.5 s, and players who leave the refusing state
+and must pass through that time again. `town-overload.yaml` passed at 6d738e2b, with a rate ratio of 1.07 and a p99 of 37 ms for other players.
 
 ## What the first design got wrong
 
@@ -51,7 +65,7 @@ FINAL_RUNS
   Turns of equal time without a deficit gave 1.1 s. Expensive edits have their own class and budget instead.
 - **Players on a town's worker** still lost 36 edits of 1,779. A town with one edit in flight per player looks sparse to a worker, so the gateway classifies edits by rate.
   With a town of 20 players they then lost none, and waited at most 93, 234 and 429 ms for weights of 4, 5 and 8 on the further edits. But under general overload the slowest outcome
-  took 5.0, 4.9 and 3.2 s, so the weight is 8. The class protects others only while the town's first five edits per second fit into half of the worker.
+  took 5.0, 4.9 and 3.2 s, so the weight is 8. A heavy player has since lost the first class altogether.
 - **A reconnection released a whole backlog.** After a gateway's crash under overload, the slowest outcome took 10.2 s. A cap at the login gives 4.3 s.
 - **Credits hid the shared backlog** from the planner and from the verdicts on slow nodes, which required half a second of queued work. Load reports now carry the signal.
 

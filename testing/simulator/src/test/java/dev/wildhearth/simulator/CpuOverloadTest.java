@@ -8,6 +8,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,20 @@ class CpuOverloadTest {
     @Test
     void keepsGoodputAndRecoversWhenWorkersAreOverloaded() {
         checkOverload(Role.WORKER);
+    }
+
+    @Test
+    @KnownBug(id = "hang-29", failure = "time to an outcome")
+    void answersFirstEditsOfSuddenOverloadWithinTwoSeconds() {
+        try (var cluster = new TestCluster()) {
+            var load = new OpenLoopLoad(cluster, PLAYER_COUNT);
+            slowDownRole(cluster, Role.WORKER);
+
+            OpenLoopLoad.Phase onset = load.runPhase(PEAK_EDITS_PER_SECOND, Duration.ofSeconds(3));
+            load.waitUntilResolved();
+
+            assertThat(onset.getMaxLatency()).as("time to an outcome").isLessThan(Duration.ofSeconds(2));
+        }
     }
 
     /** The town's players all edit one area, so one worker runs them however many are idle. */
