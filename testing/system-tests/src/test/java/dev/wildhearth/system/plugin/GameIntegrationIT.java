@@ -184,10 +184,16 @@ class GameIntegrationIT {
 
         cluster.waitForJson(search, result -> {
             boolean isTrimmed = result.path("trimmed_until").isTextual();
-            assertThat(isTrimmed).isEqualTo(result.path("match_count").asInt() < 400);
+            boolean lacksMatches = result.path("match_count").asInt() < 400;
+            // The converse need not hold yet: retention deletes the partition's older records of other chunks first.
+            if (lacksMatches) {
+                assertThat(isTrimmed)
+                        .as("trimmed_until is set: result=%s", result)
+                        .isTrue();
+            }
             // While the log is idle, a store answers from the same snapshot, which retention does not change.
             saveEdit(player, Actions.grantItems(List.of(Actions.createItems(COIN, 1)), 36, 10_000));
-            return isTrimmed;
+            return lacksMatches;
         });
         assertThat(cluster.runCommand(search).assertSuccess()).contains("Incomplete: retention");
         assertThat(cluster.runCommand(search + " --since 2999-01-01T00:00:00Z").assertSuccess())
