@@ -17,6 +17,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -130,6 +131,25 @@ class LateEditTest {
 
         assertThat(cluster.waitForResult(result).status()).isEqualTo(EditResult.Status.EXPIRED);
         cluster.saveEdit(client, Town.changeAllChunks());
+    }
+
+    @Test
+    @KnownBug(id = "client-55", failure = "status of the late edit")
+    void editExpiresAtItsMaximumAgeAlsoAtWorkerWhoseClockIsBehind() {
+        PlayerClient client = logInWithMaxAge();
+        cluster.saveEdit(client, Town.changeAllChunks());
+        cluster.servers
+                .getNodes(Role.WORKER)
+                .forEach(worker -> worker.getMachine().getClock().stepWallClock(Duration.ofMinutes(-1)));
+
+        Fault stall = stallLink(client);
+        var result = client.getSdk().submitAsync(Town.changeAllChunks());
+        cluster.runMillis(2500);
+        stall.reversal().run();
+
+        assertThat(cluster.waitForResult(result).status())
+                .as("status of the late edit")
+                .isEqualTo(EditResult.Status.EXPIRED);
     }
 
     @Test

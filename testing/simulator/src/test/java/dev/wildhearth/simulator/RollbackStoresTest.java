@@ -12,6 +12,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -66,6 +67,44 @@ class RollbackStoresTest {
             history.assertChestHasNoDiscardedEdit();
             assertThat(cluster.servers.sumMetric("store_damaged_copies_total")).isPositive();
         }
+    }
+
+    /** No node of the second rollback knows of the first, so both continue from the same position. */
+    @Test
+    @KnownBug(id = "store-34", failure = "reassigned_position")
+    void replacesReturningCopyFromBetweenTwoRollbacksToSameDisks() throws IOException {
+        try (var cluster = new TestCluster()) {
+            cluster.saveEdit(cluster.logIn(1), Town.installChest(CHEST, 5, 0));
+            cluster.runMillis(10_000);
+            var initialDisks = new DiskDamage(cluster.servers);
+            rollBackLogAndStores(cluster, initialDisks);
+            cluster.saveEdit(cluster.logIn(2), Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
+            cluster.runMillis(10_000);
+            var discardedDisks = new DiskDamage(cluster.servers);
+            ClusterNode store = cluster.servers.getNodes(Role.CHUNKSTORE).getFirst();
+            var imageWithWitness = store.getMachine().getDisk().copyImage();
+            rollBackLogAndStores(cluster, initialDisks);
+            PlayerClient player = cluster.logIn(3);
+            for (int count = 0; count < 100; count++) {
+                cluster.saveEdit(player, Town.changeAllChunks());
+            }
+
+            discardedDisks.rollBackDisk(store);
+            store.getMachine().getDisk().restoreImage(imageWithWitness);
+            store.ensureRunning();
+            cluster.runMillis(5000);
+
+            cluster.servers.waitUntilReplicated();
+            assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
+        }
+    }
+
+    private static void rollBackLogAndStores(TestCluster cluster, DiskDamage disks) throws IOException {
+        cluster.servers.getNodes().forEach(ClusterNode::losePower);
+        cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+        cluster.servers.getNodes(Role.CHUNKSTORE).forEach(store -> LogRollbackTest.rollBackWithWitness(disks, store));
+        LogRollbackTest.acceptRollback(cluster, true);
+        cluster.servers.waitUntilReplicated();
     }
 
     /** The first rollback discards an edit of {@link #CHEST}, and the second loses the log's record of the first. */
