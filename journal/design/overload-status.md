@@ -39,6 +39,12 @@ None of these was built; each was rejected by reasoning.
 **Wrong guess: that a slow gateway has a wide range of loads that queue logins and refuse nothing.** With 420 players, none of twelve
 combinations of 250 to 1,550 edits/s and a slowdown of 20 or 40 had it.
 
+## Real processes
+
+One run had 14 nodes on two cores of a busy machine, and 330 players who offered about 28,000 edits/s for 30 s. `cluster status` was polled every 5 s.
+It reported queued logins and `gateway` once during the logins, refusals at each poll of the peak, and nothing from about 10 s after it. The bottleneck was
+`worker` in six polls and `gateway` in the last; all roles shared the saturated cores, so this run cannot confirm either.
+
 ## Limits
 
 - At 650 edits/s, a slow gateway reported refusals although no edit had yet failed: a player was *refusing*, but none had a waiting edit.

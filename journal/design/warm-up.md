@@ -31,7 +31,7 @@ it needs code that is compiled ahead of time, which JDK 25 cannot store, or fewe
 - **Only C1** needs about 14 cores instead of 10.5 for the steady load, so it was rejected.
 - **The AOT cache** had one file per role, trained on this very load, which is its best case. Recording ends with the process, and writing
   a cache took 3 s. It is the best result with the optimizing compiler, but eager compilation doubled the C1 work after the power loss. It was not
-  run without that flag. It was not adopted: a first start has no training run, and a synthetic one was not measured. It is the next thing to try.
+  run without that flag. It was not adopted: a first start has no training run, and a synthetic one was not measured. [A later trial](#an-aot-cache-that-the-cluster-records-itself) omitted the flag.
 
 ### Compiler options for workers
 
@@ -74,6 +74,48 @@ the first edit. The aim was 30,000 edits per node.
 
 On the last, the cold start's p99 was 3,926 ms with it and 2,468 without. With a quarter of the load and 70 s of warm-up on a shared machine, it was 587 ms
 against infinite, but other work made those two runs incomparable. One child for all nodes of a machine would share its cost; that was not built.
+
+### An AOT cache that the cluster records itself
+
+The idea: a node records JDK 25's AOT cache with method profiles at its first start under load, and uses it, without `AOTCompileEagerly`, instead of
+the class archive. **It helps, and it is not built**, because of the cost of recording below.
+
+Release 0.3.0 ran 1/16 of `standard.yaml`, about 1,630 edits/s, on four cores with JDK 25.0.3. Each trial replaced the only gateway, the only worker and one store,
+and sampled the three new JVMs for 60 s from when all were ready. The caches were trained on the same load, which is their best case. Trials alternated, and
+the last four swapped the node ids of the variants. Other work kept the 32-core machine at a load average of 108 to 180, so **only the processor times are reliable**.
+Steal time was 0.01 to 0.07 cores; the last trial has no reading.
+
+| Five trials each, in order | Class archive | AOT cache |
+|---|---|---|
+| Processor time per edit, all threads, 0-60 s, µs | 681, 634, 662, 683, 711 | 588, 641, 620, 629, 609 |
+| The same without compilers and collectors | 428, 428, 456, 444, 461 | 397, 449, 430, 404, 422 |
+| Compilation since the launch, core-seconds | 25.5, 23.5, 25.7, 28.1, 28.4 | 24.1, 25.4, 26.3, 27.1, 27.4 |
+| Of that, after second 25 | 8.9, 2.9, 2.9, 5.0, 5.8 | 0.9, 1.1, 1.3, 2.3, 1.2 |
+| Processor time until ready, core-seconds | 11.4, 10.7, 12.8, 14.0, 14.4 | 10.8, 12.2, 10.8, 12.8, 13.4 |
+| Time until all three were ready, s | 11.8, 11.5, 10.7, 15.1, 14.0 | 11.8, 10.8, 9.3, 10.3, 18.6 |
+| Edits saved by the new gateway in 0-10 s, of about 16,300 | 0, 0, 15,635, 1,407, 1 | 15,021, 15,208, 15,728, 10,393, 16,065 |
+| The gateway's p99 over 60 s, as a bucket's bound, ms | 3,000, 1,400, 2,000, 1,200, 6,000 | 500, 300, 250, 1,700, 850 |
+| Edits that the new gateway counted as expired | 0 | 0 |
+
+The cache saves 8% of the first minute's processor time, and neither compilation nor time until serving. It compiles sooner, and the new nodes
+carried the load sooner in most trials. Why four trials without it saved almost nothing for 10 s was not examined, and the first of them shared its cores with
+the recording JVMs' exits. Timeouts in the SDKs were not counted.
+
+| Cost of recording, one trial | With recording | Without |
+|---|---|---|
+| A store's graceful stop, in which the JVM writes the configuration | 7.5 s | 0.6 to 1.8 s |
+| Processor time until ready, since the class archive cannot be used | 20.3 core-seconds | 10.7 to 14.4 |
+| Creating a cache afterwards | 3.8 to 4.6 core-seconds, and 55 to 63 MB for each role | |
+
+These follow from how recording works, and were not tested:
+
+- The configuration is written at the exit. A node that is killed or loses power leaves none, so if the cache replaced the class archive, the restart after a
+  first crash would be slower than today's. The first rolling restart, and each upgrade, would also get no cache, since new jars invalidate it.
+- A failed node must exit at once, because its closed port starts the failover. A recording node would first write its configuration.
+- JDK 25.0.3 has `jcmd AOT.end_recording`, which writes it from a running JVM. That presumably stops the node for seconds too.
+
+What could work: keep the class archive as the fallback, and let one node of each role record, then hand over its work and restart once, deliberately.
+Repeat the measurement on an idle machine first, with the login queue and credits, which this release lacked.
 
 ## What was kept
 
