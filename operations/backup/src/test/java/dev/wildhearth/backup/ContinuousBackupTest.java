@@ -382,6 +382,22 @@ class ContinuousBackupTest {
         assertRestores(series.findPoint(6), 6);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prunesNothingUntilBothWallClocksShowRetention(boolean isHostClockBehind) throws Exception {
+        writeFullBackup();
+        world.advanceTime(Duration.ofDays(8));
+        world.hostClockOffset = Duration.ofDays(isHostClockBehind ? -2 : 0);
+        world.logClockOffset = Duration.ofDays(isHostClockBehind ? 0 : -2);
+
+        pruneSeries(Duration.ofDays(7));
+        assertRestores(series.findPoint(6), 6);
+
+        world.advanceTime(Duration.ofDays(2));
+        pruneSeries(Duration.ofDays(7));
+        assertThat(series.listFullBackups()).hasSize(1);
+    }
+
     @Test
     void prunesNothingBeforeFullBackupWhoseClocksWereBehind() throws Exception {
         world.logClockOffset = Duration.ofDays(-30);

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DeploymentFaultsIT {
     private static final NodeId WORKER_ID = NodeId.parse("worker-0");
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
+    private static final LogHead EMPTY_HEAD = new LogHead(0, 0, List.of(), List.of(), 0);
     private static final String SOURCE = """
             import dev.wildhearth.api.*;
             public class TestPlugin implements GamePlugin {
@@ -262,6 +263,12 @@ class DeploymentFaultsIT {
 
         assertThat(root.resolve("backup/plugins/second.jar")).exists();
         assertThat(fetchRolloutStarts().getLast().version()).isEqualTo(computeVersion("second"));
+        // A continuous backup adds no rollout of the lock service's old state, even if the log has no list.
+        var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
+        assertThat(List.of(source.fetchHead(), EMPTY_HEAD))
+                .allSatisfy(head -> assertThat(
+                                source.findUnrecordedPlugins(head, new PluginActivation(2, computeVersion("second"))))
+                        .isEmpty());
     }
 
     /** No node that saw the deployments and has a right clock answers when the backup catches up. */
@@ -272,11 +279,13 @@ class DeploymentFaultsIT {
         var schedule = new ContinuousBackup.Schedule(Duration.ofSeconds(10), Duration.ofDays(1), Duration.ofDays(1));
         var timesByJar = new TreeMap<String, Instant>();
         var positionsByJar = new TreeMap<String, Long>();
+        Instant timeBeforeDeployments;
         try (var backup = new ContinuousBackup(source, root.resolve("series"), schedule)) {
             backup.updateSeries();
             cluster.getCluster().killNodes(List.of(absentReplica));
             cluster.getCluster().getFaults().stepWallClock(NodeId.parse("lock-0"), Duration.ofHours(-1));
             cluster.getCluster().getFaults().stepWallClock(WORKER_ID, Duration.ofHours(1));
+            timeBeforeDeployments = Instant.now();
             for (String name : List.of("first", "second")) {
                 deployVersion(name);
                 Polling.waitUntil(
@@ -292,9 +301,10 @@ class DeploymentFaultsIT {
             backup.updateSeries();
         }
 
+        assertRestoresJars(List.of(), "--time", timeBeforeDeployments);
         for (String jarName : timesByJar.keySet()) {
-            assertRestoresJar(jarName, "--time", timesByJar.get(jarName));
-            assertRestoresJar(jarName, "--position", positionsByJar.get(jarName));
+            assertRestoresJars(List.of(jarName), "--time", timesByJar.get(jarName));
+            assertRestoresJars(List.of(jarName), "--position", positionsByJar.get(jarName));
         }
     }
 
@@ -319,7 +329,7 @@ class DeploymentFaultsIT {
         assertThat(fetchRolloutStarts()).map(RolloutStart::version).endsWith(computeVersion("first"));
         // A log of an earlier release has no such list.
         assertThat(new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
-                        .findUnrecordedPlugins(new LogHead(0, 0, List.of(), List.of(), 0), new PluginActivation(0, "")))
+                        .findUnrecordedPlugins(EMPTY_HEAD, new PluginActivation(0, "")))
                 .contains(new PluginActivation(1, computeVersion("first")));
     }
 
@@ -375,7 +385,7 @@ class DeploymentFaultsIT {
         }
     }
 
-    private void assertRestoresJar(String jarName, Object... options) {
+    private void assertRestoresJars(List<String> jarNames, Object... options) {
         var target = new ClusterDirectory(root.resolve("target"));
         DurableFiles.deleteRecursively(target.root());
         CommandResult.runCommand(
@@ -384,7 +394,9 @@ class DeploymentFaultsIT {
                         options)
                 .assertSuccess();
         assertThat(target.listPluginJars())
-                .containsExactly(target.getPluginDirectory().resolve(jarName));
+                .isEqualTo(jarNames.stream()
+                        .map(target.getPluginDirectory()::resolve)
+                        .toList());
     }
 
     private List<RolloutStart> fetchRolloutStarts() {
