@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
@@ -71,8 +72,15 @@ record ChangeFile(Path path, Header header) {
      * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the end position, or 0 if unknown
      * @param rolloutStarts the plug-ins at the start of the range, and the later ones; empty in format version 1
      * @param worldMillis the world time when the range was saved, or 0 if unknown
+     * @param arrivalTimes in log order; empty before format version 3
+     * @param confirmedClockId that of the log leader's clock at the end of the range, if the host's clock agreed with it
      */
-    record Origin(long logIncarnation, List<RolloutStart> rolloutStarts, long worldMillis) {}
+    record Origin(
+            long logIncarnation,
+            List<RolloutStart> rolloutStarts,
+            long worldMillis,
+            Optional<List<ArrivalTime>> arrivalTimes,
+            Optional<Long> confirmedClockId) {}
 
     /** {@code endHostTime} is the host's reading at the range's {@code endMillis}, if the range ends at a head of the log. */
     record Header(
@@ -84,7 +92,12 @@ record ChangeFile(Path path, Header header) {
 
     record Version1Header(long instanceId, Range range, List<PartitionSummary> partitions) {
         Header toHeader() {
-            return new Header(instanceId, range, partitions, new Origin(0, List.of(), 0), Optional.empty());
+            return new Header(
+                    instanceId,
+                    range,
+                    partitions,
+                    new Origin(0, List.of(), 0, Optional.empty(), Optional.empty()),
+                    Optional.empty());
         }
     }
 
@@ -97,7 +110,11 @@ record ChangeFile(Path path, Header header) {
             List<RolloutStart> starts =
                     origin.activations().stream().map(this::toRolloutStart).toList();
             return new Header(
-                    instanceId, range, partitions, new Origin(origin.logIncarnation(), starts, 0), Optional.empty());
+                    instanceId,
+                    range,
+                    partitions,
+                    new Origin(origin.logIncarnation(), starts, 0, Optional.empty(), Optional.empty()),
+                    Optional.empty());
         }
 
         /** The format has no position of a deployment, which may be anywhere in the range, or after a part of a split range. */

@@ -1,5 +1,6 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
@@ -7,6 +8,7 @@ import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** A running world, as a continuous backup reads it. All methods may block, and any thread may call them. */
@@ -15,6 +17,9 @@ public interface ChangeSource {
 
     /** The result includes every edit that was saved before this call. */
     LogHead fetchHead();
+
+    /** Returns the times that the log still has of the positions above {@code afterPosition}, up to {@code endPosition}. */
+    List<ArrivalTime> fetchArrivalTimes(long afterPosition, long endPosition);
 
     HostTime readHostTime();
 

@@ -209,7 +209,14 @@ final class ChangeWriter {
                 partialFile,
                 source.getWorld(),
                 range,
-                new ChangeFile.Origin(witness.incarnation(), rollouts, head.worldMillis()),
+                new ChangeFile.Origin(
+                        witness.incarnation(),
+                        rollouts,
+                        head.worldMillis(),
+                        Optional.of(source.fetchArrivalTimes(range.afterPosition(), range.endPosition())),
+                        endHostTime
+                                .filter(time -> time.agreesWith(head.wallClockMillis()))
+                                .map(_ -> head.clockId())),
                 endHostTime,
                 source.getThreadCount(),
                 (partition, consumer) -> readPartition(partition, range, consumer));

@@ -1,5 +1,6 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionMap;
@@ -17,6 +18,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -56,6 +58,11 @@ public final class ClusterSource implements ChangeSource {
     @Override
     public LogHead fetchHead() {
         return session.fetchLogHead();
+    }
+
+    @Override
+    public List<ArrivalTime> fetchArrivalTimes(long afterPosition, long endPosition) {
+        return session.fetchArrivalTimes(afterPosition, endPosition);
     }
 
     @Override

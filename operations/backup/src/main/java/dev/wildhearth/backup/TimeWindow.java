@@ -2,15 +2,23 @@ package dev.wildhearth.backup;
 
 import static dev.wildhearth.backup.HostTime.TOLERANCE_MILLIS;
 
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.RolloutStart;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Consecutive intervals around a requested time, divided before the first batch that a worker has stamped after that time.
+ * A batch that reached the log late counts from its arrival, because a delay and a lagging worker's clock look the same.
  */
 final class TimeWindow {
     private final List<Interval> intervals;
@@ -18,8 +26,17 @@ final class TimeWindow {
     private OptionalLong lastIncludedPosition = OptionalLong.empty();
     private OptionalLong firstExcludedPosition = OptionalLong.empty();
 
-    /** That of the first batch whose time is outside its interval, or before the time of an earlier batch. */
+    /** That of the first batch whose time contradicts its arrival time, its interval, or the time of an earlier batch. */
     private OptionalLong conflictPosition = OptionalLong.empty();
+
+    /** The leaders' clocks that agreed with the host's clock, or with a worker's at a time within the batch's interval. */
+    private final Set<Long> confirmedClockIds = new HashSet<>();
+
+    /** The first batch whose time depends on each leader's clock. */
+    private final Map<Long, Long> delayedPositionsByClockId = new HashMap<>();
+
+    /** Whether the log has lost the arrival time of the last included batch, or of the first excluded one. */
+    private boolean isArrivalMissing;
 
     private long maxBatchMillis;
 
@@ -32,9 +49,7 @@ final class TimeWindow {
             long afterPosition = interval.start().position();
             for (Path path : interval.files()) {
                 ChangeFile file = ChangeFile.open(path);
-                file.readBatchTimes()
-                        .tailMap(afterPosition + 1)
-                        .forEach((position, millis) -> addBatch(interval, position, millis));
+                addFile(interval, file, afterPosition);
                 afterPosition = file.getRange().endPosition();
             }
         }
@@ -62,9 +77,14 @@ final class TimeWindow {
         if (intervals.stream().anyMatch(Interval::hasWrongClock)) {
             return Optional.of("the commit log's clock has stepped");
         }
-        if (conflictPosition.isPresent()) {
-            return Optional.of("the time of the batch at position %d contradicts another clock"
-                    .formatted(conflictPosition.getAsLong()));
+        OptionalLong position = LongStream.concat(conflictPosition.stream(), streamUnconfirmedPositions())
+                .min();
+        if (position.isPresent()) {
+            return Optional.of(
+                    "the time of the batch at position %d contradicts another clock".formatted(position.getAsLong()));
+        }
+        if (isArrivalMissing) {
+            return Optional.of("the commit log had no arrival time of a batch next to it");
         }
         boolean isStartConfirmed =
                 lastIncludedPosition.isPresent() || getStart().isConfirmed();
@@ -107,16 +127,66 @@ final class TimeWindow {
                 : PluginChoice.Status.UNKNOWN;
     }
 
-    /** Requires ascending positions. */
-    private void addBatch(Interval interval, long position, long millis) {
-        if (conflictPosition.isEmpty() && (!interval.spansTime(millis) || millis < maxBatchMillis - TOLERANCE_MILLIS)) {
-            conflictPosition = OptionalLong.of(position);
+    private LongStream streamUnconfirmedPositions() {
+        return delayedPositionsByClockId.entrySet().stream()
+                .filter(entry -> !confirmedClockIds.contains(entry.getKey()))
+                .mapToLong(Map.Entry::getValue);
+    }
+
+    private void addFile(Interval interval, ChangeFile file, long afterPosition) throws IOException {
+        Optional<List<ArrivalTime>> arrivalTimes = file.header().origin().arrivalTimes();
+        file.header().origin().confirmedClockId().ifPresent(confirmedClockIds::add);
+        var arrivalsByPosition = new TreeMap<Long, ArrivalTime>();
+        arrivalTimes.orElse(List.of()).forEach(arrival -> arrivalsByPosition.put(arrival.position(), arrival));
+        file.readBatchTimes().tailMap(afterPosition + 1).forEach((position, workerMillis) -> {
+            Optional<ArrivalTime> arrival = Optional.ofNullable(arrivalsByPosition.lowerEntry(position))
+                    .map(Map.Entry::getValue)
+                    .filter(ArrivalTime::isKnown);
+            if (arrival.isPresent()) {
+                addBatch(position, selectMillis(interval, position, workerMillis, arrival.get()), false);
+            } else {
+                recordConflictIf(
+                        !interval.spansTime(workerMillis) || workerMillis < maxBatchMillis - TOLERANCE_MILLIS,
+                        position);
+                addBatch(position, workerMillis, arrivalTimes.isPresent());
+            }
+        });
+    }
+
+    /** Returns the time from which the batch at {@code position} counts. */
+    private long selectMillis(Interval interval, long position, long workerMillis, ArrivalTime arrival) {
+        long arrivalMillis = arrival.wallClockMillis();
+        boolean isLate = workerMillis < arrivalMillis - TOLERANCE_MILLIS;
+        long millis = isLate ? arrivalMillis : workerMillis;
+        // No delay explains a time after the arrival or the commit.
+        recordConflictIf(millis > Math.min(arrivalMillis, interval.end().logMillis()) + TOLERANCE_MILLIS, position);
+        recordConflictIf(arrivalMillis + ArrivalTime.PERIOD_MILLIS < maxBatchMillis - TOLERANCE_MILLIS, position);
+        // The arrival time is too coarse to decide.
+        recordConflictIf(
+                isLate && requestedMillis >= millis && requestedMillis < millis + ArrivalTime.PERIOD_MILLIS, position);
+        if (isLate || !interval.spansTime(millis)) {
+            delayedPositionsByClockId.putIfAbsent(arrival.clockId(), position);
+        } else {
+            confirmedClockIds.add(arrival.clockId());
         }
+        return millis;
+    }
+
+    /** Requires ascending positions. */
+    private void addBatch(long position, long millis, boolean lacksArrival) {
         maxBatchMillis = Math.max(maxBatchMillis, millis);
         if (maxBatchMillis <= requestedMillis) {
             lastIncludedPosition = OptionalLong.of(position);
+            isArrivalMissing = lacksArrival;
         } else if (firstExcludedPosition.isEmpty()) {
             firstExcludedPosition = OptionalLong.of(position);
+            isArrivalMissing |= lacksArrival;
+        }
+    }
+
+    private void recordConflictIf(boolean isConflict, long position) {
+        if (isConflict && conflictPosition.isEmpty()) {
+            conflictPosition = OptionalLong.of(position);
         }
     }
 }

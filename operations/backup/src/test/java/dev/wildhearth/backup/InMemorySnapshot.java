@@ -22,7 +22,7 @@ record InMemorySnapshot(WorldSettings world, long position, int exportedPlayerCo
         implements WorldSnapshot {
     @Override
     public LogHead head() {
-        return new LogHead(position, 1, List.of(), List.of(), 0);
+        return new LogHead(position, 1, List.of(), List.of(), 0, 0);
     }
 
     @Override

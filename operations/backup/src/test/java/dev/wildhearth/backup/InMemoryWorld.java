@@ -1,5 +1,6 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.RolloutStart;
@@ -42,6 +43,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A world whose batch at each position gives two players that many items, and takes one interval of true time. */
@@ -64,7 +66,12 @@ final class InMemoryWorld implements ChangeSource {
 
     private final NavigableMap<Long, Duration> workerOffsetsByPosition =
             new ConcurrentSkipListMap<>(Map.of(0L, Duration.ZERO));
+    private final NavigableMap<Long, Duration> logOffsetsByPosition =
+            new ConcurrentSkipListMap<>(Map.of(0L, Duration.ZERO));
     volatile long trimmedPosition;
+
+    /** The log has no arrival time of the batches up to this position. */
+    volatile long trimmedArrivalPosition;
 
     /** Reads of changes up to this position fail as they do while a store is down. */
     volatile long unavailablePosition;
@@ -90,6 +97,7 @@ final class InMemoryWorld implements ChangeSource {
     void appendBatches(int count) {
         for (int index = 0; index < count; index++) {
             int position = batches.size() + 1;
+            logOffsetsByPosition.put((long) position, logClockOffset);
             SortedMap<Long, Resource> resources = replayBatches(batches.size());
             batches.add(Stream.of(1 + position * 7 % 23, 100 + position % 3)
                     .map(playerId -> ResourceId.ofPlayer(playerId))
@@ -208,7 +216,20 @@ final class InMemoryWorld implements ChangeSource {
                 getCurrentTime().plus(logClockOffset).toEpochMilli(),
                 List.copyOf(incarnationStarts),
                 List.copyOf(rolloutStarts),
-                getCurrentTime().toEpochMilli());
+                getCurrentTime().toEpochMilli(),
+                logClockOffset.toMillis());
+    }
+
+    @Override
+    public List<ArrivalTime> fetchArrivalTimes(long afterPosition, long endPosition) {
+        return LongStream.rangeClosed(Math.max(afterPosition, trimmedArrivalPosition) + 1, endPosition)
+                .filter(logOffsetsByPosition::containsKey)
+                .mapToObj(position -> {
+                    long offsetMillis = getValue(logOffsetsByPosition, position).toMillis();
+                    long millis = getTime(position).toEpochMilli() + offsetMillis;
+                    return new ArrivalTime(position - 1, millis, offsetMillis);
+                })
+                .toList();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.wildhearth.launcher;
 
 import dev.wildhearth.cluster.lock.LockAdminClient;
 import dev.wildhearth.cluster.lock.LockAdminProtocol.LeaseDetails;
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogStatus;
@@ -85,6 +86,11 @@ public final class AdminSession {
 
     public LogHead fetchLogHead() {
         return awaitResponse("the commit log", response -> log.fetchHead(response::complete));
+    }
+
+    public List<ArrivalTime> fetchArrivalTimes(long afterPosition, long endPosition) {
+        return awaitResponse(
+                "the commit log", response -> log.fetchArrivalTimes(afterPosition, endPosition, response::complete));
     }
 
     /** Appends a marker and returns its position. Stores keep their snapshots at it while this session is open. */

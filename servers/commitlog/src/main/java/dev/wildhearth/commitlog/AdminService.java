@@ -25,18 +25,21 @@ final class AdminService extends LeaderService<LogAdminRequest> {
     private final Topology topology;
     private final StoreLiveness liveness;
     private final HistoryCheck historyCheck;
+    private final ArrivalClock arrivalClock;
 
     AdminService(
             Leadership leadership,
             LogStateMachine state,
             NodeContext context,
             StoreLiveness liveness,
-            HistoryCheck historyCheck) {
+            HistoryCheck historyCheck,
+            ArrivalClock arrivalClock) {
         super(leadership, state);
         loop = context.loop();
         topology = context.topology();
         this.liveness = liveness;
         this.historyCheck = historyCheck;
+        this.arrivalClock = arrivalClock;
     }
 
     @Override
@@ -66,9 +69,13 @@ final class AdminService extends LeaderService<LogAdminRequest> {
             case LogAdminRequest.FetchLockWitness(long requestId) ->
                 leadership.confirmHistory(
                         () -> connection.send(new LeaderMessage.LockWitnessFetched(requestId, state.getLockWitness())));
+            case LogAdminRequest.FetchArrivalTimes(long requestId, long afterPosition, long endPosition) ->
+                leadership.confirmHistory(() -> connection.send(new LeaderMessage.ArrivalTimesFetched(
+                        requestId, state.getArrivals().listTimes(afterPosition, endPosition))));
             case LogAdminRequest.FetchHead(long requestId) -> {
                 // Read before the confirmation, because a newer leader may save edits at any later time.
                 long wallClockMillis = loop.getWallClockMillis();
+                long clockId = arrivalClock.readClockId();
                 leadership.confirmHistory(() -> connection.send(new LeaderMessage.HeadFetched(
                         requestId,
                         new LogHead(
@@ -76,7 +83,8 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                                 wallClockMillis,
                                 state.getIncarnations().listStarts(),
                                 state.getRollouts().listStarts(),
-                                state.getLockWitness().worldMillis()))));
+                                state.getLockWitness().worldMillis(),
+                                clockId))));
             }
         }
     }

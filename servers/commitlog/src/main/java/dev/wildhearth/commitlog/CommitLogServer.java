@@ -71,12 +71,13 @@ public final class CommitLogServer implements Server {
         var positionGuard = new StorePositionGuard(context, leadership, state, acceptance);
         feedService = new FeedService(context, replica, state, positionGuard);
         permits = new BatchPermits(context.loop(), replica, leadership, state.getPartitions());
-        commitService = new CommitService(leadership, state, positionGuard, permits, context.loop());
+        var arrivalClock = new ArrivalClock(context.loop());
+        commitService = new CommitService(leadership, state, positionGuard, permits, context.loop(), arrivalClock);
         historyCheck = new HistoryCheck(
                 context, leadership, state.getPartitions(), positionGuard, acceptance, commitService::broadcastEpoch);
         progressService = new ProgressService(leadership, state, liveness, historyCheck);
         mapService = new PartitionMapService(leadership, state, positionGuard);
-        adminService = new AdminService(leadership, state, context, liveness, historyCheck);
+        adminService = new AdminService(leadership, state, context, liveness, historyCheck, arrivalClock);
         leaderServices = List.of(commitService, progressService, mapService, adminService);
 
         context.network().listen(LogProtocols.FEED, feedService::acceptConnection);

@@ -37,15 +37,18 @@ final class CommitService extends LeaderService<CommitRequest> {
     private final StorePositionGuard positionGuard;
     private final BatchPermits permits;
     private final EventLoop loop;
+    private final ArrivalClock arrivalClock;
 
     CommitService(
             Leadership leadership,
             LogStateMachine state,
             StorePositionGuard positionGuard,
             BatchPermits permits,
-            EventLoop loop) {
+            EventLoop loop,
+            ArrivalClock arrivalClock) {
         super(leadership, state);
         this.loop = loop;
+        this.arrivalClock = arrivalClock;
         this.permits = permits;
         this.positionGuard = positionGuard;
     }
@@ -166,6 +169,10 @@ final class CommitService extends LeaderService<CommitRequest> {
             closeConnection(connection);
             return;
         }
+        arrivalClock
+                .createCommand(state.getEpoch())
+                .map(LogCommand.CODEC::encode)
+                .ifPresent(leadership::proposeRequest);
         leadership.proposeRequest(submission);
     }
 

@@ -104,6 +104,10 @@ sealed interface LogCommand {
     @Tag(80)
     record RecordRollout(CommitRequest.ReportRollout report, long wallClockMillis) implements LogCommand {}
 
+    /** Records the proposer's time for the batches that follow. */
+    @Tag(81)
+    record RecordArrival(long wallClockMillis, long clockId) implements LogCommand {}
+
     /** All that a store confirms; empty for a silent store. */
     record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}
 }

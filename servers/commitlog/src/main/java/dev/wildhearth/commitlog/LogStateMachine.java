@@ -2,6 +2,7 @@ package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.LeaderMessage.FenceResults;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class LogStateMachine implements DecidingStateMachine {
     private static final int SNAPSHOT_FORMAT_VERSION = 5;
 
-    /** The first version in which the rollouts follow the rollbacks. */
+    /** The first version in which the rollouts and the arrival times follow the rollbacks. */
     private static final int ROLLOUT_FORMAT_VERSION = 5;
 
     /** The first version in which the rollbacks follow the {@link LockSnapshot}. */
@@ -89,6 +90,7 @@ final class LogStateMachine implements DecidingStateMachine {
     private final IncarnationTable incarnations = new IncarnationTable();
     private final RollbackTable rollbacks = new RollbackTable();
     private final RolloutTable rollouts = new RolloutTable();
+    private final ArrivalTable arrivals = new ArrivalTable();
     private final FenceTable fences;
     private final PartitionTable partitions;
     private LockWitness lockWitness = LockWitness.NONE;
@@ -135,6 +137,10 @@ final class LogStateMachine implements DecidingStateMachine {
 
     RolloutTable getRollouts() {
         return rollouts;
+    }
+
+    ArrivalTable getArrivals() {
+        return arrivals;
     }
 
     PartitionTable getPartitions() {
@@ -184,6 +190,8 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.RecordLockWitness(var witness) -> recordLockWitness(witness);
             case LogCommand.RecordRollout(var report, long wallClockMillis) ->
                 rollouts.recordReport(report, partitions.getPosition(), wallClockMillis);
+            case LogCommand.RecordArrival(long wallClockMillis, long clockId) ->
+                arrivals.addTime(new ArrivalTime(partitions.getPosition(), wallClockMillis, clockId));
             case LogCommand.AcceptRollback acceptance -> acceptRollback(acceptance);
             case LogCommand.RecoverFromStores(var acceptance, var starts, var witness) -> {
                 long keptPosition = partitions.getPosition();
@@ -235,6 +243,7 @@ final class LogStateMachine implements DecidingStateMachine {
         var lockSnapshot = new LockSnapshot(lockWitness, sessions.listClaims());
         byte[] encodedRollbacks = rollbacks.takeSnapshot();
         byte[] encodedRollouts = rollouts.takeSnapshot();
+        Supplier<byte[]> arrivalEncoder = arrivals.captureSnapshot();
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> {
             var writer = new ByteWriter();
@@ -245,6 +254,7 @@ final class LogStateMachine implements DecidingStateMachine {
             LOCK_SNAPSHOT_CODEC.write(writer, lockSnapshot);
             writer.writeBytes(encodedRollbacks);
             writer.writeBytes(encodedRollouts);
+            writer.writeBytes(arrivalEncoder.get());
             return writer.toByteArray();
         });
         parts.addAll(entryParts);
@@ -265,6 +275,7 @@ final class LogStateMachine implements DecidingStateMachine {
                 : LOCK_SNAPSHOT_CODEC.read(reader);
         rollbacks.restoreSnapshot(formatVersion < ROLLBACK_FORMAT_VERSION ? new byte[0] : reader.readBytes());
         rollouts.restoreSnapshot(formatVersion < ROLLOUT_FORMAT_VERSION ? new byte[0] : reader.readBytes());
+        arrivals.restoreSnapshot(formatVersion < ROLLOUT_FORMAT_VERSION ? new byte[0] : reader.readBytes());
         lockWitness = lockSnapshot.witness();
         sessions.replaceClaims(lockSnapshot.claims());
         int floorStartIndex = 1 + header.entryPartCount();
@@ -311,6 +322,7 @@ final class LogStateMachine implements DecidingStateMachine {
 
     private void acceptRollback(LogCommand.AcceptRollback command) {
         rollbacks.addRollback(command);
+        arrivals.addTime(ArrivalTime.createUnknown(partitions.getPosition()));
         incarnations.startLostRange(partitions.getPosition() + 1);
         partitions.skipToPosition(command.lastLostPosition() + 1, command.copyPositions());
         incarnations.startIncarnation(partitions.getPosition(), command.incarnation());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
@@ -164,6 +165,35 @@ class LogStateMachineTest {
         assertThat(state.getRollouts().listStarts())
                 .endsWith(new RolloutStart(2, "second", INITIAL_COUNTER + 1, INITIAL_COUNTER + 1001, 0))
                 .hasSize(2);
+    }
+
+    @Test
+    void keepsArrivalTimesOfBatchesButNotOfRecoveredRange() {
+        applyCommand(state, new LogCommand.RecordArrival(1000, 7));
+        applyCommand(state, new LogCommand.RecordArrival(2000, 7));
+        state.apply(encodeBatch(1, Long.BYTES));
+        applyCommand(state, new LogCommand.RecordArrival(3000, 8));
+        state.apply(encodeBatch(2, Long.BYTES));
+        long[] copyPositions = new long[LogCluster.WORLD.partitionCount()];
+        Arrays.fill(copyPositions, INITIAL_COUNTER + 10);
+        applyCommand(state, new LogCommand.AcceptRollback(1, 7, INITIAL_COUNTER + 1000, copyPositions));
+        LogStateMachine restored = createState();
+        restored.restoreSnapshot(encodeParts(state.takeSnapshot()));
+
+        assertThat(restored.getArrivals().listTimes(0, INITIAL_COUNTER + 1))
+                .containsExactly(new ArrivalTime(INITIAL_COUNTER, 2000, 7));
+        assertThat(restored.getArrivals().listTimes(INITIAL_COUNTER + 1, INITIAL_COUNTER + 10))
+                .containsExactly(
+                        new ArrivalTime(INITIAL_COUNTER + 1, 3000, 8), ArrivalTime.createUnknown(INITIAL_COUNTER + 2));
+    }
+
+    @Test
+    void deletesOldestArrivalTime() {
+        for (int position = 0; position <= ArrivalTable.MAX_TIME_COUNT; position++) {
+            state.getArrivals().addTime(new ArrivalTime(position, 1000, 7));
+        }
+
+        assertThat(state.getArrivals().listTimes(0, 2)).containsExactly(new ArrivalTime(1, 1000, 7));
     }
 
     @Test

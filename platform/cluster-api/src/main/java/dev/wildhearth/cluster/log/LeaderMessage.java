@@ -81,6 +81,10 @@ public sealed interface LeaderMessage extends Idempotent {
     @Tag(30)
     record HeadFetched(long requestId, LogHead head) implements LeaderMessage {}
 
+    /** Answers {@link LogAdminRequest.FetchArrivalTimes}. */
+    @Tag(31)
+    record ArrivalTimesFetched(long requestId, List<ArrivalTime> times) implements LeaderMessage {}
+
     /** Answers {@link LogAdminRequest.FetchLockWitness}. */
     @Tag(35)
     record LockWitnessFetched(long requestId, LockWitness witness) implements LeaderMessage {}

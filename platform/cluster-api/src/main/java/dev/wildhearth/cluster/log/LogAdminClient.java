@@ -6,6 +6,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -63,6 +64,12 @@ public final class LogAdminClient implements ComparisonLog {
                 answer -> callback.accept(((LeaderMessage.HeadFetched) answer).head()));
     }
 
+    public void fetchArrivalTimes(long afterPosition, long endPosition, Consumer<List<ArrivalTime>> callback) {
+        sendRequest(
+                new LogAdminRequest.FetchArrivalTimes(random.nextLong(), afterPosition, endPosition),
+                answer -> callback.accept(((LeaderMessage.ArrivalTimesFetched) answer).times()));
+    }
+
     @Override
     public void appendPartitionMarker(int partition, boolean evictsFences, LongConsumer callback) {
         changePartition(partition, new PartitionChange.AppendMarker(evictsFences), callback);
@@ -112,6 +119,7 @@ public final class LogAdminClient implements ComparisonLog {
             case LeaderMessage.MarkerAppended answer -> pendingRequests.remove(answer.requestId());
             case LeaderMessage.StatusFetched answer -> pendingRequests.remove(answer.requestId());
             case LeaderMessage.HeadFetched answer -> pendingRequests.remove(answer.requestId());
+            case LeaderMessage.ArrivalTimesFetched answer -> pendingRequests.remove(answer.requestId());
             case LeaderMessage.LockWitnessFetched answer -> pendingRequests.remove(answer.requestId());
             default -> null;
         };

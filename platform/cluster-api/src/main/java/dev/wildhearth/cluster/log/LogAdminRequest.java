@@ -26,6 +26,10 @@ public sealed interface LogAdminRequest {
     @Tag(30)
     record FetchHead(long requestId) implements LogAdminRequest {}
 
+    /** Reads the arrival times that the log still has of the positions above {@code afterPosition}, up to {@code endPosition}. */
+    @Tag(31)
+    record FetchArrivalTimes(long requestId, long afterPosition, long endPosition) implements LogAdminRequest {}
+
     /** Reads the latest state of the lock service that the log has stored. */
     @Tag(35)
     record FetchLockWitness(long requestId) implements LogAdminRequest {}

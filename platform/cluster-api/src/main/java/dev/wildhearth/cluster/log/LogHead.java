@@ -10,13 +10,15 @@ import java.util.List;
  * @param incarnationStarts the first position of each of the latest incarnations, in ascending order
  * @param rolloutStarts those of the latest plug-in rollouts, in log order; empty until a worker has reported its rollout
  * @param worldMillis the last world time that the lock service has recorded and a worker has reported, or 0
+ * @param clockId identifies the clock of {@code wallClockMillis}, as in {@link ArrivalTime}
  */
 public record LogHead(
         long position,
         long wallClockMillis,
         List<LogWitness> incarnationStarts,
         List<RolloutStart> rolloutStarts,
-        long worldMillis) {
+        long worldMillis,
+        long clockId) {
     public Instant getTime() {
         return Instant.ofEpochMilli(wallClockMillis);
     }

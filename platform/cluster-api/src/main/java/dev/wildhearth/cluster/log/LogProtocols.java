@@ -25,7 +25,7 @@ public final class LogProtocols {
             Role.ADMIN);
 
     public static final Protocol<LogAdminRequest, LeaderMessage> ADMIN =
-            Protocol.of("log-admin", 5, LogAdminRequest.class, LeaderMessage.class, Role.ADMIN, Role.CHUNKSTORE);
+            Protocol.of("log-admin", 6, LogAdminRequest.class, LeaderMessage.class, Role.ADMIN, Role.CHUNKSTORE);
 
     private LogProtocols() {}
 }

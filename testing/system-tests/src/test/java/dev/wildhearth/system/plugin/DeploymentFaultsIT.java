@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DeploymentFaultsIT {
     private static final NodeId WORKER_ID = NodeId.parse("worker-0");
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
-    private static final LogHead EMPTY_HEAD = new LogHead(0, 0, List.of(), List.of(), 0);
+    private static final LogHead EMPTY_HEAD = new LogHead(0, 0, List.of(), List.of(), 0, 0);
     private static final String SOURCE = """
             import dev.wildhearth.api.*;
             public class TestPlugin implements GamePlugin {
