@@ -32,6 +32,22 @@ became 20 ms, because a cluster that is full at 40 ms has nothing left for a new
 The first two rows differ only after the crash, so their other figures show the noise. Runs without the queue, and with the standing queue as the only signal, were lost
 to steal time and a timeout. The gain of nearest chunks first is therefore not established; it replaces `LoginBacklog`, which deferred whole views.
 
+With these changes, at bf006080: three runs at once, each with 4 cores for servers and 6 for bots, and 0.6 cores of steal time on the machine. Only the second was valid; the others had
+a generator lag of 6.5 and 7.4 ms. All miss the scenario's limits, but none collapsed. They also have the credits, which the runs above lacked.
+
+| Run | Worst p99 in `launch`, `full`, `recovered`, ms | `view_load`, `reconnect` p99, s | Online in `full`, `recovered` | Unanswered in `recovered` | Failed in `launch` |
+|---|---|---|---|---|---|
+| 1 | 629, 284, 1,355 | 1.0, 4.8 | 2,720, 3,160 | 0 | 0 |
+| 2 | 3,674, 222, 962 | 0.5, 4.1 | 2,585, 3,011 | 0 | 0.03% |
+| 3 | infinite, 286, 2,294 | 1.0, 3.4 | 2,645, 2,998 | 22 | 0.4% |
+
+No edit failed in `full` or `recovered`. What remains:
+
+- The median rose to 80-110 ms during the wave while hardly anyone was admitted, so the handshakes, and compiling their code, cause it. Pacing them would also delay those who resume.
+- In runs 2 and 3, the ones with failed edits, a gateway was judged slow; in run 2's log that is during the wave, and it began to shed all its players.
+- The servers used 3.7 cores with only 2,700 players. The cost of 15,000 waiting sockets, and of moving players between gateways, was not profiled.
+- After the crash, one gateway kept nearly all players for about 40 s, because the new one fills slowly.
+
 ## Other choices
 
 | Question | Choice | Rejected |
