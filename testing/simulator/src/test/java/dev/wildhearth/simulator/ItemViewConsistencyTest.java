@@ -6,18 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.PredictedView;
 import dev.wildhearth.client.WorldView;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -67,20 +72,8 @@ class ItemViewConsistencyTest {
     void ownInventoryChangeNeverFollowsItsReplyWhileChestsChange() {
         try (var cluster = new TestCluster()) {
             var observer = new Observer(cluster);
-            PlayerClient neighbor = cluster.startClient(2, 1);
 
-            for (int step = 0; step < 200; step++) {
-                var _ = neighbor.getSdk()
-                        .submitAsync(Actions.transferItems(
-                                CHESTS.get(1 + step % 7), CHESTS.get(1 + (step + 1) % 7), createStone(1)));
-                if (step % 4 == 0) {
-                    var _ = observer.client
-                            .getSdk()
-                            .submitAsync(Actions.exchangeItems(CHESTS.getFirst(), createStone(1), null));
-                }
-                cluster.runMillis(13);
-            }
-            cluster.runMillis(200);
+            depositWhileChestsChange(cluster, observer);
 
             // A store can deliver the change before the reply arrives, so it may be in an earlier frame.
             long includedNumber = 0;
@@ -96,6 +89,79 @@ class ItemViewConsistencyTest {
             }
             assertThat(replyCount).isEqualTo(50);
         }
+    }
+
+    /** The stores' delay exceeds the network's jitter, so no store delivers a change before its reply. */
+    @Test
+    void ownInventoryChangeSharesFrameWithReplyThatPrecedesStores() {
+        try (var cluster = new TestCluster()) {
+            var observer = new Observer(cluster);
+            for (NodeId storeId : cluster.servers.getNodeIds(Role.CHUNKSTORE)) {
+                cluster.simulation.getNetwork().setIngressDelay(storeId, Duration.ofMillis(5));
+            }
+
+            depositWhileChestsChange(cluster, observer);
+
+            assertThat(observer.frames)
+                    .filteredOn(frame -> frame.getEditRepliesCount() > 0)
+                    .hasSize(50)
+                    .allMatch(frame -> frame.getPlayerUpdatesCount() == 1);
+        }
+    }
+
+    @Test
+    void predictsDepositOnceIfItsChangePrecedesItsReply() {
+        try (var cluster = new TestCluster()) {
+            var view = new PredictedView();
+            var shownCounts = new HashSet<List<Integer>>();
+            Position chest = CHESTS.getFirst();
+            PlayerClient client = cluster.startClient(
+                    1,
+                    ClientSettings.DEFAULTS.withViewRadiusChunks(0).withInitialGatewayIndex(0),
+                    view,
+                    new ClientListener() {
+                        @Override
+                        public void onFrame(ServerFrame frame, int frameBytes) {
+                            shownCounts.add(List.of(
+                                    countItems(view.getInventory()),
+                                    countItems(view.getContainer(chest).orElse(List.of()))));
+                        }
+                    });
+            cluster.saveEdit(client, Actions.grantItems(List.of(createStone(INITIAL_COUNT)), 0, 0));
+            cluster.saveEdit(client, Town.installChest(chest, INITIAL_COUNT, 0));
+            client.getSdk().openContainer(chest);
+            cluster.runMillis(500);
+            shownCounts.clear();
+            Fault replyDelay = cluster.links.blockOneWay(
+                    cluster.servers.getNodeIds(Role.WORKER), cluster.servers.getNodeIds(Role.GATEWAY));
+
+            var result = client.getSdk().submitAsync(Actions.exchangeItems(chest, createStone(1), null));
+            cluster.waitUntil(() -> countItems(view.getConfirmedView().getInventory()) == INITIAL_COUNT - 1);
+            assertThat(result).isNotDone();
+            replyDelay.reversal().run();
+            cluster.waitUntil(result::isDone);
+
+            assertThat(shownCounts).containsExactly(List.of(INITIAL_COUNT - 1, INITIAL_COUNT + 1));
+            assertThat(view.getPredictedEditCount()).isZero();
+        }
+    }
+
+    /** The observer makes 50 deposits in the first chest, while a player of another gateway changes the other chests. */
+    private static void depositWhileChestsChange(TestCluster cluster, Observer observer) {
+        PlayerClient neighbor = cluster.startClient(2, 1);
+
+        for (int step = 0; step < 200; step++) {
+            var _ = neighbor.getSdk()
+                    .submitAsync(Actions.transferItems(
+                            CHESTS.get(1 + step % 7), CHESTS.get(1 + (step + 1) % 7), createStone(1)));
+            if (step % 4 == 0) {
+                var _ = observer.client
+                        .getSdk()
+                        .submitAsync(Actions.exchangeItems(CHESTS.getFirst(), createStone(1), null));
+            }
+            cluster.runMillis(13);
+        }
+        cluster.runMillis(200);
     }
 
     private static int countItems(List<Items> slots) {

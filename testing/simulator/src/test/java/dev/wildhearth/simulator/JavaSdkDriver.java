@@ -16,6 +16,8 @@ import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 final class JavaSdkDriver implements SdkDriver, ClientListener {
     private final WildhearthClient client;
@@ -23,10 +25,22 @@ final class JavaSdkDriver implements SdkDriver, ClientListener {
     private final Consumer<ServerFrame> frameConsumer;
 
     JavaSdkDriver(PlayerTransport host, Transport transport, String token, Consumer<ServerFrame> frameConsumer) {
+        this(host, transport, token, frameConsumer, _ -> List.of());
+    }
+
+    /** The listeners that {@code listenerFactory} creates for the view receive each frame after it. */
+    JavaSdkDriver(
+            PlayerTransport host,
+            Transport transport,
+            String token,
+            Consumer<ServerFrame> frameConsumer,
+            Function<WorldView, List<ClientListener>> listenerFactory) {
         this.frameConsumer = frameConsumer;
         ClientSettings settings =
                 ClientSettings.DEFAULTS.withViewRadiusChunks(0).withEditTimeout(Duration.ofMinutes(10));
-        client = new WildhearthClient(host, transport, host.context().random(), () -> token, settings, view, this);
+        ClientListener[] listeners = Stream.concat(Stream.of(view, this), listenerFactory.apply(view).stream())
+                .toArray(ClientListener[]::new);
+        client = new WildhearthClient(host, transport, host.context().random(), () -> token, settings, listeners);
         client.start();
     }
 

@@ -106,6 +106,16 @@ final class PartialEditScenario implements AutoCloseable {
         waitUntilAllPartsAreCurrent();
     }
 
+    /** Returns a Java SDK whose history the cluster's invariants cover. */
+    SdkDriver.Factory createRecordedJavaSdk() {
+        return (host, transport, token, onFrame) -> new JavaSdkDriver(
+                host,
+                transport,
+                token,
+                onFrame,
+                view -> cluster.createRecorders(OBSERVER_ID, view, TOGGLES.getFirst()));
+    }
+
     List<FaultKind> shuffleFaultKinds() {
         var kinds = new ArrayList<>(List.of(FaultKind.values()));
         Collections.shuffle(kinds, random);

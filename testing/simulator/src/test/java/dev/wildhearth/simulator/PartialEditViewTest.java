@@ -20,7 +20,8 @@ class PartialEditViewTest {
     @MethodSource("listSeeds")
     void showsWholeEditsWithJavaSdk(int seed) {
         try (var scenario = new PartialEditScenario(seed)) {
-            checkScenario(scenario, JavaSdkDriver::new);
+            checkScenario(scenario, scenario.createRecordedJavaSdk());
+            scenario.cluster.assertInvariantsHold();
         }
     }
 

@@ -10,6 +10,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.WorldView;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.placement.PlacementClient;
@@ -22,6 +23,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.RunEvidence;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
@@ -52,6 +54,7 @@ final class TestCluster implements AutoCloseable {
     final LinkFaults links;
 
     private final RunEvidence evidence;
+    private final List<Runnable> finalViewRecorders = new ArrayList<>();
     private final PlacementView placement;
     private final List<PlayerClient> clients = new ArrayList<>();
 
@@ -187,6 +190,16 @@ final class TestCluster implements AutoCloseable {
         return clients.getLast();
     }
 
+    /**
+     * Returns the listeners that include a client in {@link #verifyRun}, if {@link #startClient} has not started it. The
+     * client must end the run at {@code finalPosition}.
+     */
+    List<ClientListener> createRecorders(long playerId, WorldView view, Position finalPosition) {
+        var recorder = evidence.getHistory().createListener(playerId, PlayerTransport.listPermissions(playerId));
+        finalViewRecorders.add(() -> recorder.recordFinalView(finalPosition));
+        return List.of(recorder, servers.getPartialEditChecker().createListener(playerId, view));
+    }
+
     ClusterNode findLeader(Role role) {
         List<ClusterNode> replicas = servers.getNodes(role);
         waitUntil(() -> replicas.stream().anyMatch(ClusterNode::isLeader));
@@ -310,6 +323,7 @@ final class TestCluster implements AutoCloseable {
         servers.waitUntilReplicated();
         runMillis(3000);
         clients.stream().filter(client -> !client.isClosed()).forEach(PlayerClient::recordFinalView);
+        finalViewRecorders.forEach(Runnable::run);
         return evidence.verifyRun();
     }
 
