@@ -6,7 +6,7 @@ import { type Position, toChunkKey, toPositionKey } from "./world-view.js";
  *
  * - `absent`: the view does not have the part.
  * - `current`: the current parts together show each edit wholly or not at all.
- * - `stale`: the part may lack an edit that others show, because a store lags, the link is slow or the client has reconnected.
+ * - `stale`: the part may lack an edit that others show, because a store lags, the link is slow or the part awaits a snapshot.
  * - `retained`: the chunk has left the view. It is kept without changes, in case the player returns.
  */
 export type PartStatus = "absent" | "current" | "stale" | "retained";
@@ -43,7 +43,7 @@ export class ViewStatuses {
   /** Call it after the view has applied `frame`. */
   applyFrame(frame: ServerFrame): void {
     if (frame.welcome?.features.includes(Feature.PART_STATUSES))
-      for (const [key, status] of this.statuses) if (status === "current") this.statuses.set(key, "stale");
+      for (const key of this.statuses.keys()) this.statuses.set(key, "stale");
     for (const chunk of frame.unloadedChunks) this.statuses.delete(toChunkKey(chunk));
     for (const chunk of frame.chunkSnapshots) this.statuses.set(toChunkKey(chunk), "current");
     for (const chunk of frame.confirmedChunks) this.replaceStatus(toChunkKey(chunk), "current");

@@ -35,7 +35,7 @@ final class ViewStatuses {
     /** Call it after the view has applied {@code frame}. */
     void applyFrame(ServerFrame frame) {
         if (frame.getWelcome().getFeaturesList().contains(Feature.PART_STATUSES)) {
-            statuses.replaceAll((_, status) -> status == PartStatus.CURRENT ? PartStatus.STALE : status);
+            statuses.replaceAll((_, _) -> PartStatus.STALE);
         }
         frame.getUnloadedChunksList()
                 .forEach(chunk -> removePart(new ViewPart.Blocks(chunk.getChunkX(), chunk.getChunkZ())));

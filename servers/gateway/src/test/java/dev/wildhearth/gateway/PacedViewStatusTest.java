@@ -14,7 +14,9 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,7 @@ class PacedViewStatusTest implements ClientListener {
     private final GatewayFixture fixture = new GatewayFixture();
     private final ShapedPlayer player = new ShapedPlayer(fixture, "1 teleport", 1_000_000, 50);
     private final WorldView view = new WorldView();
+    private final Set<PartStatus> firstChunkStatuses = new LinkedHashSet<>();
     private int staleFrameCount;
     private int unequalFrameCount;
 
@@ -62,6 +65,41 @@ class PacedViewStatusTest implements ClientListener {
         assertThat(staleFrameCount).isZero();
     }
 
+    /** The reconnection ends the gateway's subscription to the retained chunk, so its snapshot needs a fetch. */
+    @Test
+    void reportsRetainedChunkAsStaleFromReturnUntilSnapshot() {
+        logIn();
+        player.client.moveTo(WireValues.toPosition(offsetSpawn(16)));
+        runEdits(50);
+        player.client.reconnect();
+        runEdits(100);
+        firstChunkStatuses.clear();
+        runEdits(10);
+
+        player.client.moveTo(WireValues.toPosition(SPAWN));
+        runEdits(50);
+
+        assertThat(firstChunkStatuses).containsExactly(PartStatus.RETAINED, PartStatus.STALE, PartStatus.CURRENT);
+        assertThat(view.hasStaleParts()).isFalse();
+    }
+
+    @Test
+    void reportsRetainedChunkAsStaleIfNewConnectionHasItInView() {
+        logIn();
+        player.client.moveTo(WireValues.toPosition(offsetSpawn(16)));
+        runEdits(50);
+        assertThat(getStatus(CHUNK_IDS.getFirst())).isEqualTo(PartStatus.RETAINED);
+
+        player.client.reconnect();
+        player.client.moveTo(WireValues.toPosition(SPAWN));
+        fixture.waitUntil(view::hasStaleParts);
+
+        assertThat(getStatus(CHUNK_IDS.getFirst())).isEqualTo(PartStatus.STALE);
+        assertThat(getStatus(offsetSpawn(4 * 16).getChunkId())).isEqualTo(PartStatus.RETAINED);
+        fixture.waitUntil(() -> !view.hasStaleParts());
+        assertThat(CHUNK_IDS).map(this::getStatus).containsOnly(PartStatus.CURRENT);
+    }
+
     @Test
     void sendsNoStatusesToReleasedSdk() {
         player.isRelease = true;
@@ -81,6 +119,7 @@ class PacedViewStatusTest implements ClientListener {
                         .toList()))
                 .as("distinct versions of the current chunks")
                 .isLessThan(2);
+        firstChunkStatuses.add(getStatus(CHUNK_IDS.getFirst()));
         staleFrameCount += view.hasStaleParts() ? 1 : 0;
         unequalFrameCount += countVersions(CHUNK_IDS) > 1 ? 1 : 0;
     }

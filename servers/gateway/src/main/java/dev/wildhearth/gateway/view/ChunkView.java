@@ -67,7 +67,10 @@ final class ChunkView {
 
     private BitSet synchronizedCells = new BitSet();
 
-    /** The chunks that the client has last been told are current. All are in the view. */
+    /**
+     * The chunks that the client has last been told are current. All are in the view. A retained chunk that returns to
+     * the view counts as current, so that it is reported as stale unless the same frame synchronizes it.
+     */
     private BitSet currentCells = new BitSet();
 
     private ChunkSquare view;
@@ -193,10 +196,14 @@ final class ChunkView {
         view = newView;
         ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
         previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
+            int cell = getCell(chunkX, chunkZ);
             if (view.contains(chunkX, chunkZ)) {
+                if (!previousView.contains(chunkX, chunkZ) && clientVersions[cell] != NO_COPY) {
+                    currentCells.set(cell);
+                    statuses.requireChunkReport();
+                }
                 return;
             }
-            int cell = getCell(chunkX, chunkZ);
             stopDeltas(cell);
             if (!retained.contains(chunkX, chunkZ)) {
                 unloadChunk(chunkX, chunkZ, frame);

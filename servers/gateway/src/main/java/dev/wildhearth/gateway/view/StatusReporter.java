@@ -44,6 +44,14 @@ final class StatusReporter {
         needsChunkReport = true;
     }
 
+    /** Like {@link #requestChunkReport}, but the report is due even if the frame changes no part. */
+    void requireChunkReport() {
+        needsChunkReport = true;
+        if (isEnabled && report == null) {
+            report = PartStatuses.newBuilder();
+        }
+    }
+
     void requestContainerReport() {
         needsContainerReport = true;
     }
