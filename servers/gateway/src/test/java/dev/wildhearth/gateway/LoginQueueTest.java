@@ -6,6 +6,7 @@ import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
@@ -146,6 +147,46 @@ class LoginQueueTest {
     }
 
     @Test
+    @KnownBug(id = "client-56", failure = "connections of the player's two clients")
+    void endsEarlierOfTwoWaitingClientsOfOnePlayer() {
+        overloadGateway();
+        DirectPlayer earlier = startPlayers(1, 1).getFirst();
+        fixture.runMillis(2000);
+        var later = new DirectPlayer(fixture, "2");
+        later.token = earlier.token;
+
+        fixture.runMillis(20_000);
+
+        assertThat(earlier.connectionCount + later.connectionCount)
+                .as("connections of the player's two clients")
+                .isEqualTo(2);
+        endOverload();
+        fixture.waitUntil(() -> later.client.isConnected());
+    }
+
+    @Test
+    @KnownBug(id = "hang-31", failure = "login beside a few slow players")
+    void admitsNewPlayerWhileFewPlayersHaveSlowEdits() {
+        crowd.addPlayers(16, 0);
+        for (int playerId = 2000; playerId < 2000 + CROWD_SIZE; playerId++) {
+            TestClient idleClient = fixture.createClient(String.valueOf(playerId));
+            idleClient.answersKeepaliveRequests = true;
+            idleClient.hello.setOmitViews(true);
+            idleClient.logIn(0);
+        }
+        fixture.runMillis(1000);
+        crowd.latencyModel = _ -> Duration.ofMillis(200);
+        fixture.runMillis(5000);
+
+        DirectPlayer newPlayer = startPlayers(1, 1).getFirst();
+        fixture.runMillis(15_000);
+
+        assertThat(newPlayer.client.isConnected())
+                .as("login beside a few slow players")
+                .isTrue();
+    }
+
+    @Test
     void resumesIdlePlayerOfAnotherGatewayAheadOfQueue() {
         TestClient idleClient = fixture.createClient("1");
         idleClient.answersKeepaliveRequests = true;
@@ -276,6 +317,34 @@ class LoginQueueTest {
                 () -> clients.stream().filter(client -> getEpoch(client) == 2).count() > 500);
         assertThat(clients.getFirst().chunks).hasSize(TestClient.VIEW_CHUNK_COUNT);
         fixture.waitUntil(() -> clients.stream().allMatch(client -> client.chunks.size() == 49));
+    }
+
+    @Test
+    void limitsViewDeferralWhileOtherResumptionsWait() {
+        var clients = new ArrayList<TestClient>();
+        for (int playerId = 1; playerId <= 1200; playerId++) {
+            TestClient client = fixture.createClient(String.valueOf(playerId));
+            client.hello.setOmitViews(true);
+            client.logIn(1).closeConnection();
+            client.hello.setOmitViews(false).setViewRadiusChunks(3).addFeatures(Feature.LOGIN_QUEUE);
+            clients.add(client);
+        }
+        crowd.latencyModel = _ -> Duration.ofMillis(200);
+        fixture.runMillis(100);
+        clients.forEach(client -> client.startLogin(0));
+        fixture.runMillis(100);
+        crowd.latencyModel = _ -> Duration.ofMillis(1500);
+
+        fixture.runMillis(1000);
+        TestClient resumedClient = clients.stream()
+                .filter(client -> client.received.hasWelcome())
+                .findFirst()
+                .orElseThrow();
+        assertThat(resumedClient.chunks).hasSize(TestClient.VIEW_CHUNK_COUNT);
+        fixture.runMillis(10_000);
+
+        assertThat(resumedClient.received.getDisconnect().getMessage()).isEmpty();
+        assertThat(resumedClient.chunks).hasSize(49);
     }
 
     @Test

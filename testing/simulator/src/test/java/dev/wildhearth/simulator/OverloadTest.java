@@ -6,8 +6,10 @@ import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +59,42 @@ class OverloadTest {
 
             assertThat(burstTime).isGreaterThan(Duration.ofMillis(600));
         }
+    }
+
+    @Test
+    @KnownBug(id = "hang-30", failure = "refusals after the outage")
+    void refusesNoLargeEditThatWaitsForOutage() {
+        try (TestCluster cluster = startCluster()) {
+            List<PlayerClient> players = logInPlayers(cluster);
+            assertThat(runSteadyLoad(cluster, players, () -> {}))
+                    .as("refusals without an outage")
+                    .isEmpty();
+
+            List<ClusterNode> replicas = cluster.servers.getNodes(Role.COMMITLOG);
+            replicas.forEach(ClusterNode::pauseProcess);
+            List<String> reasons = runSteadyLoad(cluster, players, () -> replicas.forEach(ClusterNode::ensureRunning));
+
+            assertThat(reasons).as("refusals after the outage").isEmpty();
+        }
+    }
+
+    /** Submits explosions below the capacity for 8 s, and returns the reasons of those that are not saved. */
+    private static List<String> runSteadyLoad(TestCluster cluster, List<PlayerClient> players, Runnable onHalfway) {
+        var results = new ArrayList<CompletableFuture<EditResult>>();
+        for (int round = 0; round < 160; round++) {
+            if (round == 80) {
+                onHalfway.run();
+            }
+            results.addAll(submitExplosions(players, 1));
+            cluster.runMillis(50);
+        }
+        cluster.waitUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+        return results.stream()
+                .map(CompletableFuture::join)
+                .filter(result -> !result.isSaved())
+                .map(EditResult::reason)
+                .distinct()
+                .toList();
     }
 
     private static List<PlayerClient> logInPlayers(TestCluster cluster) {
