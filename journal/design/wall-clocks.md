@@ -19,6 +19,7 @@ This covers every reading of a wall clock or a file's time in the servers, the e
 | Duration of a ban | The difference between the operator's and the workers' clocks was added | Only the duration comes from the operator's host |
 | Suspended machines | Ran; any other ban purged the entry for good | World time |
 | The console's ban status | Was wrong | World time, from the lock leader |
+| `Edit.deadline_unix_millis` | Ran edits late, or expired new ones | The deadline clock |
 | Trade offers | Expired at once, or could be accepted for months | A tick in the offer |
 | `examples/auction` | Settled every auction at once | Ticks; the list converts them to Unix times |
 | Stored plug-in versions | Deleted the version in use, once a node had 16 with later times | The directories' times are a counter |
@@ -29,7 +30,7 @@ These stay on the wall clock.
 | Use | Why |
 |---|---|
 | Validity of tokens and certificates; their creation | Calendar times of other systems. A gateway whose clock is behind accepts an expired token. |
-| `Edit.deadline_unix_millis` | The public protocol defines it by the servers' Unix time. If the worker is behind the gateway, an edit can run after its deadline; if ahead, it expires. Gateways have no world time yet. |
+| The start of the clock of edits' deadlines | Nothing else measures a complete outage ([client-55](../bugs/client-55.md)) |
 | Travel allowance at a login | Clamped to 0-30 s of travel |
 | The login queue's window for resuming players | Decides only who waits |
 | Interval of routine comparisons, and its metric | A step in either direction starts a comparison early, at most one per 10 minutes and copy |

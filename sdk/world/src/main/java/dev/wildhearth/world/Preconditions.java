@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * What must hold when a player's edit runs. The values come from the client, and are not validated.
  *
- * @param deadlineUnixMillis the last time at which the edit may run, or 0 for none
+ * @param deadlineUnixMillis the last time at which the edit may run, by the clock of the gateways' stamps, or 0 for none
  * @param originRefusal the edit's outcome if the gateway could not confirm the position at which it was made
  */
 public record Preconditions(List<ExpectedBlock> blocks, long deadlineUnixMillis, Optional<Outcome> originRefusal) {

@@ -291,8 +291,8 @@ final class ActivePlayer implements DeferredFrames.Handler {
     }
 
     private EventLoop.Timer startStamps() {
-        Runnable sendStamp = () ->
-                sender.startDelayedReply().setStampUnixMillis(services.loop().getWallClockMillis());
+        Runnable sendStamp = () -> sender.startDelayedReply()
+                .setStampUnixMillis(services.router().getDeadlineClock().getMillis());
         sendStamp.run();
         return services.loop().scheduleRepeating(STAMP_INTERVAL, sendStamp);
     }

@@ -68,11 +68,11 @@ public final class Gateway implements Server {
         this.placement = placement;
         EventLoop loop = context.loop();
         var flushDelay = new FlushDelay(settings.views(), context.metrics());
-        new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
         var directory = new GatewayDirectory(context, settings.redirects());
         var commitClock = new CommitClock();
         var router = new RequestRouter(
                 context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers);
+        new RoundTripProbe(context, placement, router.getDeadlineClock(), flushDelay::recordRoundTrip).start();
         var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos);
         var players = new PlayerRegistry(loop, settings);
         var admissionLimit = new AdmissionLimit(

@@ -3,6 +3,7 @@ package dev.wildhearth.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
@@ -17,7 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the round trip to workers, including the wait for this gateway's event loop. Each probe goes to several
- * workers and ends at the first answer, so a slow worker does not count.
+ * workers and ends at the first answer, so a slow worker does not count. The answers also keep this gateway's
+ * {@link DeadlineClock} within a round trip of the workers'.
  */
 final class RoundTripProbe {
     private static final Duration PERIOD = Duration.ofMillis(100);
@@ -25,15 +27,18 @@ final class RoundTripProbe {
 
     private final NodeContext context;
     private final PlacementView placement;
+    private final DeadlineClock deadlineClock;
     private final LongConsumer onRoundTripNanos;
     private final Map<NodeId, Target> targets = new LinkedHashMap<>();
 
     /** When the latest probe that has had an answer was sent. */
     private long answeredProbeNanos;
 
-    RoundTripProbe(NodeContext context, PlacementView placement, LongConsumer onRoundTripNanos) {
+    RoundTripProbe(
+            NodeContext context, PlacementView placement, DeadlineClock deadlineClock, LongConsumer onRoundTripNanos) {
         this.context = context;
         this.placement = placement;
+        this.deadlineClock = deadlineClock;
         this.onRoundTripNanos = onRoundTripNanos;
     }
 
@@ -84,6 +89,14 @@ final class RoundTripProbe {
 
         @Override
         public void onMessage(EditProtocol.Replies replies) {
+            if (replies.deadlineClockNanos() != 0) {
+                deadlineClock.advanceTo(replies.deadlineClockNanos());
+                if (pingNanos != 0) {
+                    // The worker read its clock after pingNanos.
+                    deadlineClock.limitTo(
+                            replies.deadlineClockNanos() + context.loop().getMonotonicNanos() - pingNanos);
+                }
+            }
             if (pingNanos > answeredProbeNanos) {
                 answeredProbeNanos = pingNanos;
                 onRoundTripNanos.accept(context.loop().getMonotonicNanos() - pingNanos);

@@ -63,7 +63,8 @@ final class FakeWorker {
                                 .toList(),
                         BatchAdvice.NONE,
                         false,
-                        queueDelayMicros);
+                        queueDelayMicros,
+                        0);
                 if (replyDelay.isZero()) {
                     connection.send(replies);
                 } else {

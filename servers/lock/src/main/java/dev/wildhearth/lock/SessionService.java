@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionEndReason;
 import dev.wildhearth.cluster.lock.SessionId;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class SessionService implements LockState.Observer {
     private final SessionDeadlines deadlines;
     private final PlacementService placement;
     private final WorldClockService worldClock;
+    private final DeadlineClock deadlineClock;
     private final Set<Client> clients = new LinkedHashSet<>();
 
     /** The renewals that wait for the reset of their session's silence. */
@@ -37,6 +40,7 @@ final class SessionService implements LockState.Observer {
         this.context = context;
         this.placement = placement;
         this.worldClock = worldClock;
+        deadlineClock = new DeadlineClock(context.node().loop());
         sessions = context.state().sessions;
         deadlines = new SessionDeadlines(
                 context.state(), context.settings().revocationTimeout(), context.getMonotonicNanos());
@@ -132,8 +136,19 @@ final class SessionService implements LockState.Observer {
                                 session.getId(),
                                 session.termMillis,
                                 context.state().createWitness(),
-                                worldClock.getNanos())
+                                worldClock.getNanos(),
+                                deadlineClock.getNanos())
                         : new SessionProtocol.Superseded(session.getId()));
+    }
+
+    /** A start takes the later of two wall clocks, because one that is behind would let pending edits run late. */
+    private void updateDeadlineClock(SessionProtocol.Open open) {
+        if (open.deadlineClockNanos() > 0) {
+            deadlineClock.advanceTo(open.deadlineClockNanos());
+        } else if (!deadlineClock.isSet()) {
+            deadlineClock.advanceTo(TimeUnit.MILLISECONDS.toNanos(
+                    Math.max(open.wallClockMillis(), context.node().loop().getWallClockMillis())));
+        }
     }
 
     private void sendToProcess(NodeId worker, long processId, SessionProtocol.Response response) {
@@ -162,6 +177,7 @@ final class SessionService implements LockState.Observer {
                     } else {
                         worldClock.startClock(open.wallClockMillis());
                     }
+                    updateDeadlineClock(open);
                     open.formerProcessIds()
                             .forEach(formerId -> context.proposeCommand(
                                     new LockCommand.CloseSession(connection.getPeer(), formerId)));
@@ -177,6 +193,7 @@ final class SessionService implements LockState.Observer {
                 }
                 case SessionProtocol.Renew renew -> {
                     worldClock.adoptWorkerTime(renew.worldNanos());
+                    deadlineClock.advanceTo(renew.deadlineClockNanos());
                     renewSession(renew);
                 }
                 case SessionProtocol.RestoreWitness restore ->
@@ -222,7 +239,8 @@ final class SessionService implements LockState.Observer {
                                 sessionId,
                                 renew.sentAtNanos(),
                                 context.state().createWitness(),
-                                worldClock.getNanos()));
+                                worldClock.getNanos(),
+                                deadlineClock.getNanos()));
                     }
                 });
             }

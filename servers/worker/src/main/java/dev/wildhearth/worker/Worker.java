@@ -105,7 +105,8 @@ public final class Worker implements Server {
                         EditProtocol.PROTOCOL,
                         connection -> new RequestHandler(
                                 context.loop(),
-                                rollout.subscribeGateway(new GatewayConnection(context.loop(), connection)),
+                                rollout.subscribeGateway(new GatewayConnection(
+                                        context.loop(), worker.lockSession().getDeadlineClock(), connection)),
                                 () -> Optional.ofNullable(session),
                                 () -> worker.engine().getContent()));
     }

@@ -6,6 +6,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.RuleRegistry;
@@ -48,7 +49,7 @@ public class EditBenchmark extends Microbenchmark {
     public int editsPerMessage;
 
     private final ManualLoop loop = new ManualLoop();
-    private final GatewayConnection gateway = new GatewayConnection(loop, new ReplyChecker());
+    private final GatewayConnection gateway = new GatewayConnection(loop, new DeadlineClock(loop), new ReplyChecker());
     private final List<Player> players = new ArrayList<>();
     private final WorkerSession session = createSession();
     private long sequenceNumber;

@@ -1,6 +1,7 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.lock.CarriedImage;
+import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockSession;
 import dev.wildhearth.cluster.lock.SessionId;
@@ -34,6 +35,7 @@ final class LocalCluster implements LockSession, CommitStream, ResourceReader, P
     private final EventLoop loop;
     private final Supplier<WorkerSession> session;
     private final WorldClock worldClock;
+    private final DeadlineClock deadlineClock;
     private long lastProbeNumber;
     private long position;
 
@@ -41,6 +43,12 @@ final class LocalCluster implements LockSession, CommitStream, ResourceReader, P
         this.loop = loop;
         this.session = session;
         worldClock = new WorldClock(loop);
+        deadlineClock = new DeadlineClock(loop);
+    }
+
+    @Override
+    public DeadlineClock getDeadlineClock() {
+        return deadlineClock;
     }
 
     @Override

@@ -144,7 +144,7 @@ class BrokenLinkTest {
             connection.send(EditProtocol.Requests.PING);
             cluster.runMillis(1500);
 
-            assertThat(answers).containsOnly(EditProtocol.Replies.READY);
+            assertThat(answers).map(answer -> answer.withDeadlineClock(0)).containsOnly(EditProtocol.Replies.READY);
         }
     }
 

@@ -17,7 +17,6 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,7 +133,6 @@ class LateEditTest {
     }
 
     @Test
-    @KnownBug(id = "client-55", failure = "status of the late edit")
     void editExpiresAtItsMaximumAgeAlsoAtWorkerWhoseClockIsBehind() {
         PlayerClient client = logInWithMaxAge();
         cluster.saveEdit(client, Town.changeAllChunks());

@@ -13,14 +13,14 @@ import java.util.Set;
  */
 public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL = new Protocol<>(
-            "edit", 15, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
+            "edit", 16, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
 
     /** The outcome of an edit that a worker has shed for lack of time or memory. */
     public static final Outcome OVERLOADED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {
-        /** A worker answers this at once, with one of the constants of {@link Replies}. */
+        /** A worker answers this at once, with a constant of {@link Replies}, to which it adds its clock unless it is stalled. */
         public static final Requests PING = new Requests(List.of());
     }
 
@@ -29,19 +29,29 @@ public final class EditProtocol {
      *
      * @param lacksPartition set only in the answer to a ping
      * @param queueDelayMicros the worker's {@link dev.wildhearth.runtime.QueueDelay}
+     * @param deadlineClockNanos the worker's {@link dev.wildhearth.cluster.lock.DeadlineClock}, or 0 if the message has no reading
      */
-    public record Replies(List<PlayerReply> replies, BatchAdvice advice, boolean lacksPartition, int queueDelayMicros) {
+    public record Replies(
+            List<PlayerReply> replies,
+            BatchAdvice advice,
+            boolean lacksPartition,
+            int queueDelayMicros,
+            long deadlineClockNanos) {
         /** The answer to a ping from a worker that can commit. */
         public static final Replies READY = new Replies(List.of(), BatchAdvice.NONE);
 
         /** Like {@link #READY}, from a worker that cannot read some partition. */
-        public static final Replies PARTLY_READY = new Replies(List.of(), BatchAdvice.NONE, true, 0);
+        public static final Replies PARTLY_READY = new Replies(List.of(), BatchAdvice.NONE, true, 0, 0);
 
         /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
         public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)), BatchAdvice.NONE);
 
         public Replies(List<PlayerReply> replies, BatchAdvice advice) {
-            this(replies, advice, false, 0);
+            this(replies, advice, false, 0, 0);
+        }
+
+        public Replies withDeadlineClock(long clockNanos) {
+            return new Replies(replies, advice, lacksPartition, queueDelayMicros, clockNanos);
         }
     }
 

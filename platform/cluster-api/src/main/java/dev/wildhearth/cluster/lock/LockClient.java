@@ -35,6 +35,7 @@ public final class LockClient implements LockSession {
     private final MajorityProber prober;
     private final Pacer requestPacer;
     private final WorldClock worldClock;
+    private final DeadlineClock deadlineClock;
 
     /** Present while a session is open. */
     private Optional<LeaseStream> stream = Optional.empty();
@@ -68,6 +69,7 @@ public final class LockClient implements LockSession {
         this.listener = listener;
         processId = context.random().nextLong();
         worldClock = new WorldClock(context.loop());
+        deadlineClock = new DeadlineClock(context.loop());
         prober = new MajorityProber(context, listener::onProbeConfirmed);
         requestPacer = new Pacer(
                         context.loop(),
@@ -127,6 +129,11 @@ public final class LockClient implements LockSession {
     @Override
     public boolean isValid() {
         return context.loop().getMonotonicNanos() < validUntilNanos;
+    }
+
+    @Override
+    public DeadlineClock getDeadlineClock() {
+        return deadlineClock;
     }
 
     @Override
@@ -212,7 +219,8 @@ public final class LockClient implements LockSession {
                     nowNanos,
                     isDraining,
                     unreachablePartitionCount,
-                    worldClock.getNanos()));
+                    worldClock.getNanos(),
+                    deadlineClock.getNanos()));
         } else if (unreachablePartitionCount < ALL_PARTITIONS) {
             nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
             sessionConnection.send(new SessionProtocol.Open(
@@ -222,6 +230,7 @@ public final class LockClient implements LockSession {
                     isDraining,
                     unreachablePartitionCount,
                     worldClock.isSet() ? worldClock.getNanos() : 0,
+                    deadlineClock.isSet() ? deadlineClock.getNanos() : 0,
                     context.loop().getWallClockMillis()));
         }
     }
@@ -279,6 +288,7 @@ public final class LockClient implements LockSession {
         }
         lastSessionId = opened.sessionId().value();
         worldClock.advanceTo(opened.worldNanos());
+        deadlineClock.advanceTo(opened.deadlineClockNanos());
         isFirstSession = false;
         formerProcessIds.clear();
         isSuperseded = false;
@@ -297,6 +307,7 @@ public final class LockClient implements LockSession {
                 return;
             }
             worldClock.advanceTo(renewed.worldNanos());
+            deadlineClock.advanceTo(renewed.deadlineClockNanos());
             prober.recordRenewal(isValid());
             validUntilNanos = Math.max(validUntilNanos, renewed.sentAtNanos() + termNanos * VALID_TERM_PERCENT / 100);
             listener.onSessionRenewed();

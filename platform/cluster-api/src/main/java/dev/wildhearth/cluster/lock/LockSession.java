@@ -67,6 +67,9 @@ public interface LockSession {
     /** Returns this process's clock, which is set before the first session opens. */
     WorldClock getWorldClock();
 
+    /** Returns the clock of edits' deadlines, which is set before the first session opens. */
+    DeadlineClock getDeadlineClock();
+
     /** Returns the result of the latest {@link #sendProbe}, or 0. */
     long getLastProbeNumber();
 

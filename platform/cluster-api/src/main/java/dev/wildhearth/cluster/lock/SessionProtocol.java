@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class SessionProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-session", 5, Request.class, Response.class, Role.WORKER);
+            LeaderMessage.createProtocol("lock-session", 6, Request.class, Response.class, Role.WORKER);
 
     private SessionProtocol() {}
 
@@ -24,7 +24,8 @@ public final class SessionProtocol {
      *
      * @param formerProcessIds earlier ids of the same process, whose sessions end first
      * @param worldNanos the worker's {@link WorldClock}, or 0 if it is not set
-     * @param wallClockMillis used only if the world has no time yet
+     * @param deadlineClockNanos the worker's {@link DeadlineClock}, or 0 if it is not set
+     * @param wallClockMillis used only to start a clock that neither the worker nor the leader has
      */
     @Tag(1)
     public record Open(
@@ -34,6 +35,7 @@ public final class SessionProtocol {
             boolean isDraining,
             int unreachablePartitionCount,
             long worldNanos,
+            long deadlineClockNanos,
             long wallClockMillis)
             implements Request {}
 
@@ -45,7 +47,8 @@ public final class SessionProtocol {
             long sentAtNanos,
             boolean isDraining,
             int unreachablePartitionCount,
-            long worldNanos)
+            long worldNanos,
+            long deadlineClockNanos)
             implements Request, Idempotent {}
 
     /** Ends the process's session, if it has one. */
@@ -61,12 +64,14 @@ public final class SessionProtocol {
 
     /** The session is committed. It is not valid before its first renewal. */
     @Tag(1)
-    public record Opened(SessionId sessionId, int termMillis, LockWitness witness, long worldNanos)
+    public record Opened(
+            SessionId sessionId, int termMillis, LockWitness witness, long worldNanos, long deadlineClockNanos)
             implements Response {}
 
     /** The session does not expire within one term of the leader's receipt of the renewal. */
     @Tag(2)
-    public record Renewed(SessionId sessionId, long sentAtNanos, LockWitness witness, long worldNanos)
+    public record Renewed(
+            SessionId sessionId, long sentAtNanos, LockWitness witness, long worldNanos, long deadlineClockNanos)
             implements Response {}
 
     /** The end of the session is committed. */

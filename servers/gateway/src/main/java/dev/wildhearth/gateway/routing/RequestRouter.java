@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
@@ -45,6 +46,7 @@ public final class RequestRouter {
     private final NodeContext context;
     private final PlacementView placement;
     private final RoutingMode mode;
+    private final DeadlineClock deadlineClock;
     private final Pacer flushPacer;
     private final Map<NodeId, WorkerLink> links = new LinkedHashMap<>();
     private final List<WorkerLink> unflushedLinks = new ArrayList<>();
@@ -68,6 +70,7 @@ public final class RequestRouter {
         isolation = new IsolationDetector(
                 placement, context.topology(), workerId -> getLink(workerId).sendPing(), onIsolated);
         this.mode = mode;
+        deadlineClock = new DeadlineClock(context.loop());
         this.context = context;
         this.placement = placement;
         flushPacer = new Pacer(context.loop(), batchInterval, this::flushLinks).withName("gateway_batch");
@@ -85,6 +88,11 @@ public final class RequestRouter {
 
     public ActiveContent getContent() {
         return content;
+    }
+
+    /** Returns this gateway's estimate of the workers' clock, which the reply to a login has set at the latest. */
+    public DeadlineClock getDeadlineClock() {
+        return deadlineClock;
     }
 
     /** Returns whether this gateway is cut off from the cluster. */

@@ -216,6 +216,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             lacksPartition = message.lacksPartition();
         }
         hasAnswered = true;
+        if (message.deadlineClockNanos() != 0) {
+            router.getDeadlineClock().advanceTo(message.deadlineClockNanos());
+        }
         advice = message.advice();
         queueDelayNanos = TimeUnit.MICROSECONDS.toNanos(message.queueDelayMicros());
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.

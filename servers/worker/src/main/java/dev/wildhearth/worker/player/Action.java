@@ -2,6 +2,7 @@ package dev.wildhearth.worker.player;
 
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
@@ -76,9 +77,9 @@ final class Action {
         return List.of(request.playerId(), request.clientId(), request.sequenceNumber(), isRuleSkipped());
     }
 
-    boolean isPastDeadline() {
+    boolean isPastDeadline(DeadlineClock clock) {
         long deadlineUnixMillis = request.preconditions().deadlineUnixMillis();
-        return deadlineUnixMillis != 0 && Long.compareUnsigned(loop.getWallClockMillis(), deadlineUnixMillis) > 0;
+        return deadlineUnixMillis != 0 && Long.compareUnsigned(clock.getMillis(), deadlineUnixMillis) > 0;
     }
 
     boolean isRuleSkipped() {

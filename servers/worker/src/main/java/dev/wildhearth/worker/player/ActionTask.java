@@ -173,7 +173,7 @@ final class ActionTask extends PlayerTask {
                     new ArrayList<>(),
                     action.request.preconditions().originRefusal().orElse(Teleport.STALE_POSITION),
                     getWorker().loop().getMonotonicNanos());
-        } else if (action.isPastDeadline()) {
+        } else if (action.isPastDeadline(getWorker().lockSession().getDeadlineClock())) {
             commitOutcome(
                     player,
                     new ArrayList<>(),

@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.edit.BatchAdvice;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.WorkerTrace;
+import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The replies to one gateway. */
 public final class GatewayConnection {
     private final Connection<EditProtocol.Replies> connection;
+    private final DeadlineClock deadlineClock;
     private final Pacer replyPacer;
     private List<PlayerReply> replies = new ArrayList<>();
     private BatchAdvice advice = BatchAdvice.NONE;
@@ -24,8 +26,9 @@ public final class GatewayConnection {
     private LongSupplier queueDelayNanos = () -> 0;
     private boolean isClosed;
 
-    public GatewayConnection(EventLoop loop, Connection<EditProtocol.Replies> connection) {
+    public GatewayConnection(EventLoop loop, DeadlineClock deadlineClock, Connection<EditProtocol.Replies> connection) {
         this.connection = connection;
+        this.deadlineClock = deadlineClock;
         replyPacer = new Pacer(loop, Duration.ZERO, this::flushReplies);
     }
 
@@ -44,7 +47,10 @@ public final class GatewayConnection {
     }
 
     public void answerPing(EditProtocol.Replies answer) {
-        connection.send(answer);
+        connection.send(
+                answer.equals(EditProtocol.Replies.STALLED)
+                        ? answer
+                        : answer.withDeadlineClock(deadlineClock.getNanos()));
     }
 
     public boolean pollPartialMessage() {
@@ -71,8 +77,12 @@ public final class GatewayConnection {
     }
 
     private void flushReplies() {
-        connection.send(
-                new EditProtocol.Replies(replies, advice, false, WorkerTrace.toMicros(queueDelayNanos.getAsLong())));
+        connection.send(new EditProtocol.Replies(
+                replies,
+                advice,
+                false,
+                WorkerTrace.toMicros(queueDelayNanos.getAsLong()),
+                deadlineClock.isSet() ? deadlineClock.getNanos() : 0));
         replies = new ArrayList<>();
     }
 }
