@@ -3,7 +3,7 @@ package dev.wildhearth.backup;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.wildhearth.cluster.log.ArrivalTime;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.Codec;
@@ -69,7 +69,7 @@ record ChangeFile(Path path, Header header) {
     /**
      * What produced the records of a range.
      *
-     * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the end position, or 0 if unknown
+     * @param logIncarnation the {@linkplain QualifiedPosition incarnation} that assigned the end position, or 0 if unknown
      * @param rolloutStarts the plug-ins at the start of the range, and the later ones; empty in format version 1
      * @param worldMillis the world time when the range was saved, or 0 if unknown
      * @param arrivalTimes in log order; empty before format version 3
@@ -227,8 +227,8 @@ record ChangeFile(Path path, Header header) {
         return header.range();
     }
 
-    LogWitness getWitness() {
-        return new LogWitness(getRange().endPosition(), header.origin().logIncarnation());
+    QualifiedPosition getWitness() {
+        return new QualifiedPosition(getRange().endPosition(), header.origin().logIncarnation());
     }
 
     /** Returns whether the range's end position and time are one reading of the log's head. */

@@ -2,7 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogHead;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.world.WorldSettings;
@@ -36,7 +36,7 @@ public interface ChangeSource {
     StoreAdminProtocol.AuditPage readChanges(StoreAdminProtocol.ReadChanges request);
 
     /** Writes a full backup, or continues an interrupted one, unless the log no longer has {@code predecessor}. */
-    Manifest writeFullBackup(Path directory, LogWitness predecessor) throws IOException;
+    Manifest writeFullBackup(Path directory, QualifiedPosition predecessor) throws IOException;
 
     /** Returns the number of concurrent requests that keeps all stores busy. */
     int getThreadCount();

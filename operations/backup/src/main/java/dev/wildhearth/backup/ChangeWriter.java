@@ -1,7 +1,7 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.LogHead;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
@@ -30,7 +30,7 @@ final class ChangeWriter {
         this.series = series;
     }
 
-    static void requireWitness(LogHead head, LogWitness witness) throws BackupException {
+    static void requireWitness(LogHead head, QualifiedPosition witness) throws BackupException {
         if (!head.containsWitness(witness)) {
             throw new BackupException(("the commit log was rolled back, and lacks edits that the backup has; restore"
                             + " the backup, or run again with --start-with-full: backup_position=%d log_position=%d")
@@ -204,7 +204,7 @@ final class ChangeWriter {
             Optional<HostTime> endHostTime)
             throws IOException {
         Path partialFile = series.getChangeDirectory().resolve(partialName);
-        LogWitness witness = head.createWitness(range.endPosition());
+        QualifiedPosition witness = head.createWitness(range.endPosition());
         ChangeFile.writeFile(
                 partialFile,
                 source.getWorld(),

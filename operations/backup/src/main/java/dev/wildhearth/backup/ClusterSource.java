@@ -2,8 +2,8 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogHead;
-import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
@@ -104,12 +104,12 @@ public final class ClusterSource implements ChangeSource {
     }
 
     public Manifest writeFullBackup(Path directory) throws IOException {
-        return writeFullBackup(directory, LogWitness.NONE);
+        return writeFullBackup(directory, QualifiedPosition.NONE);
     }
 
     /** Uses connections of its own, whose end releases the marker and whose pages do not delay those of changes. */
     @Override
-    public Manifest writeFullBackup(Path directory, LogWitness predecessor) throws IOException {
+    public Manifest writeFullBackup(Path directory, QualifiedPosition predecessor) throws IOException {
         try (var connections = new Cluster(cluster.getDirectory())) {
             MarkerSnapshot snapshot = BackupWriter.findResumableBackup(directory, readHostTime())
                     .filter(manifest -> manifest.world().equals(getWorld()))

@@ -1,7 +1,7 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.LogHead;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.UnconfirmedRecordsException;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -97,10 +97,10 @@ public final class ContinuousBackup implements AutoCloseable {
         List<Backup> fullBackups = series.listFullBackups();
         LogHead head = source.fetchHead();
         HostTime hostTime = source.readHostTime();
-        for (LogWitness witness : listWitnesses(fullBackups)) {
+        for (QualifiedPosition witness : listWitnesses(fullBackups)) {
             ChangeWriter.requireWitness(head, witness);
         }
-        LogWitness headWitness = head.createWitness(head.position());
+        QualifiedPosition headWitness = head.createWitness(head.position());
         if (fullBackups.isEmpty()) {
             source.writeFullBackup(series.selectFullDirectory(), headWitness);
             return updateSeries();
@@ -136,7 +136,7 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     /** Does nothing until the result of the previous one has been collected. */
-    private void startFullBackup(LogWitness predecessor) {
+    private void startFullBackup(QualifiedPosition predecessor) {
         if (runningFullBackup == null) {
             Path directory = series.selectFullDirectory();
             runningFullBackup = executor.submit(() -> source.writeFullBackup(directory, predecessor));
@@ -153,13 +153,13 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     /** Returns the ends of the series, all of which the log has unless it was rolled back. */
-    private List<LogWitness> listWitnesses(List<Backup> fullBackups) throws IOException {
-        var witnesses = new ArrayList<LogWitness>();
+    private List<QualifiedPosition> listWitnesses(List<Backup> fullBackups) throws IOException {
+        var witnesses = new ArrayList<QualifiedPosition>();
         series.findLastChangeFile(Long.MAX_VALUE).map(ChangeFile::getWitness).ifPresent(witnesses::add);
         // The last file may be unreadable.
         series.listChangeFiles().reversed().stream()
                 .limit(1)
-                .forEach(file -> witnesses.add(new LogWitness(ChangeFile.parseEndPosition(file), 0)));
+                .forEach(file -> witnesses.add(new QualifiedPosition(ChangeFile.parseEndPosition(file), 0)));
         fullBackups.reversed().stream()
                 .limit(1)
                 .forEach(backup -> witnesses.add(backup.getManifest().getWitness()));

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -23,7 +23,7 @@ import java.time.Instant;
  * @param hostCreatedAt the same moment by the clock of the host that wrote the backup
  * @param hostBootId the origin of {@code hostUptimeMillis}; empty before format version 3
  * @param hostUptimeMillis the same moment by that host's monotonic clock
- * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the marker's position, or 0 if unknown
+ * @param logIncarnation the {@linkplain QualifiedPosition incarnation} that assigned the marker's position, or 0 if unknown
  * @param rolloutNumber the deployment of the backup's plug-ins, or 0 if none is known
  * @param worldTimeMillis the world time from which a restore continues, or 0 if unknown
  * @param census the stores' own count at the marker, which is not derived from the backup's files
@@ -79,8 +79,8 @@ public record Manifest(
         return new HostTime(Instant.parse(hostCreatedAt).toEpochMilli(), hostBootId, hostUptimeMillis);
     }
 
-    LogWitness getWitness() {
-        return new LogWitness(getPosition(), logIncarnation);
+    QualifiedPosition getWitness() {
+        return new QualifiedPosition(getPosition(), logIncarnation);
     }
 
     void writeTo(Path directory) throws IOException {

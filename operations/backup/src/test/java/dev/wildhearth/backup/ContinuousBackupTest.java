@@ -3,7 +3,7 @@ package dev.wildhearth.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.Polling;
@@ -582,7 +582,7 @@ class ContinuousBackupTest {
     @Test
     void startsWithNewFullBackupInsteadOfOneFromBeforeGap() throws Exception {
         Path interrupted = series.selectFullDirectory();
-        world.writeFullBackup(interrupted, LogWitness.NONE).writeTo(interrupted.resolve(".partial"));
+        world.writeFullBackup(interrupted, QualifiedPosition.NONE).writeTo(interrupted.resolve(".partial"));
         Files.delete(interrupted.resolve(ChecksumList.FILE_NAME));
         world.appendBatches(10);
         world.trimmedPosition = 30;

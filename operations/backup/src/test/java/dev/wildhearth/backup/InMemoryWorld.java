@@ -2,7 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.LogHead;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
@@ -49,15 +49,15 @@ import java.util.stream.Stream;
 /** A world whose batch at each position gives two players that many items, and takes one interval of true time. */
 final class InMemoryWorld implements ChangeSource {
     static final WorldSettings WORLD = new WorldSettings(7, 1, 64, 4, 0, 99);
-    private static final long FIRST_INCARNATION = LogWitness.LOST_INCARNATION + 1;
+    private static final long FIRST_INCARNATION = QualifiedPosition.LOST_INCARNATION + 1;
 
     private final Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     private final List<List<ResourceDelta>> batches = new CopyOnWriteArrayList<>();
     private final AtomicInteger hostBootCount = new AtomicInteger();
     private final ClusterDirectory directory;
     private final Duration batchInterval;
-    private final List<LogWitness> incarnationStarts =
-            new CopyOnWriteArrayList<>(List.of(new LogWitness(1, FIRST_INCARNATION)));
+    private final List<QualifiedPosition> incarnationStarts =
+            new CopyOnWriteArrayList<>(List.of(new QualifiedPosition(1, FIRST_INCARNATION)));
     private final List<RolloutStart> rolloutStarts = new CopyOnWriteArrayList<>();
 
     /** Each map has the value from a position on. */
@@ -134,12 +134,12 @@ final class InMemoryWorld implements ChangeSource {
     /** Later batches give another type of item. */
     void rollBackLog(int position) {
         batches.subList(position, batches.size()).clear();
-        incarnationStarts.add(new LogWitness(position + 1L, FIRST_INCARNATION + incarnationStarts.size()));
+        incarnationStarts.add(new QualifiedPosition(position + 1L, FIRST_INCARNATION + incarnationStarts.size()));
     }
 
     /** Acts like an accepted rollback that has lost no batch. */
     void skipPositions(int count) {
-        incarnationStarts.add(new LogWitness(fetchPosition() + 1, LogWitness.LOST_INCARNATION));
+        incarnationStarts.add(new QualifiedPosition(fetchPosition() + 1, QualifiedPosition.LOST_INCARNATION));
         appendEmptyBatches(count);
         rollBackLog(batches.size());
     }
@@ -276,7 +276,7 @@ final class InMemoryWorld implements ChangeSource {
     }
 
     @Override
-    public Manifest writeFullBackup(Path outputDirectory, LogWitness predecessor) throws IOException {
+    public Manifest writeFullBackup(Path outputDirectory, QualifiedPosition predecessor) throws IOException {
         onFullBackup.run();
         LogHead head = fetchHead();
         long position = BackupWriter.findInterruptedBackup(outputDirectory)

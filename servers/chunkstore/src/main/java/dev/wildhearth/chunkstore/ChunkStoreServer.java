@@ -5,7 +5,7 @@ import dev.wildhearth.chunkstore.cache.Checkpointer;
 import dev.wildhearth.chunkstore.cache.ResourceCache;
 import dev.wildhearth.chunkstore.cache.ResourceLoader;
 import dev.wildhearth.chunkstore.cache.SnapshotRegistry;
-import dev.wildhearth.chunkstore.comparison.WitnessTable;
+import dev.wildhearth.chunkstore.comparison.FormerHolderTable;
 import dev.wildhearth.chunkstore.feed.FeedFollower;
 import dev.wildhearth.chunkstore.feed.GenerationScheduler;
 import dev.wildhearth.chunkstore.feed.RecordApplier;
@@ -83,7 +83,7 @@ public final class ChunkStoreServer implements Server {
                 partitionView,
                 new Storage(node, world, rows),
                 new PartitionTable(world.partitionCount()),
-                new WitnessTable(node.loop()));
+                new FormerHolderTable(node.loop()));
         cache = new ResourceCache(settings.cacheBytes());
         checkpointer = new Checkpointer(context, cache);
         loader = new ResourceLoader(context, cache, checkpointer);

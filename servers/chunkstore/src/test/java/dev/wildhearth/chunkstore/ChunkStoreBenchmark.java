@@ -238,7 +238,7 @@ final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource
     public void appendPartitionMarker(int partition, boolean evictsFences, LongConsumer callback) {}
 
     @Override
-    public void reportVerdict(
+    public void reportAssessment(
             int partition,
             long branchPosition,
             long markerPosition,

@@ -173,7 +173,7 @@ final class ModelLog {
         }
 
         @Override
-        public void reportVerdict(
+        public void reportAssessment(
                 int partition,
                 long branchPosition,
                 long markerPosition,

@@ -9,7 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Replicated: the leader's time of the latest batches, by which a restore checks the workers' clocks. No verdict depends on it. */
+/** Replicated: the leader's time of the latest batches, by which a restore checks the workers' clocks. No decision depends on it. */
 final class ArrivalTable {
     /** Covers 36 hours of uninterrupted edits. */
     static final int MAX_TIME_COUNT = 1 << 17;

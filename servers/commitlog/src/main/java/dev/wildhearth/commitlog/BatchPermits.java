@@ -12,7 +12,7 @@ import java.util.SequencedMap;
 
 /**
  * Admission control for large batches, in the order of the requests. Receiving a batch already takes several times its
- * size, so it waits on its worker until the group has memory for it. No verdict depends on a permit.
+ * size, so it waits on its worker until the group has memory for it. No decision depends on a permit.
  */
 final class BatchPermits {
     /** After this time, the holder of an unused permit no longer delays the others. */

@@ -5,7 +5,7 @@ import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.LogProtocols;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.consensus.Replica;
-import dev.wildhearth.consensus.verdict.VerdictMonitor;
+import dev.wildhearth.consensus.decision.DecisionMonitor;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -63,7 +63,7 @@ public final class CommitLogServer implements Server {
         random = context.random();
         metrics = new LogMetrics(context.metrics(), settings.retentionBudgetBytes());
         state = new LogStateMachine(world, guardPolicy, new CommandListener());
-        replica = VerdictMonitor.startReplica(context, replicaFactory, state, new TermListener());
+        replica = DecisionMonitor.startReplica(context, replicaFactory, state, new TermListener());
         leadership = new Leadership(replica, settings.retentionBudgetBytes());
         liveness = new StoreLiveness(context.topology(), settings.storeReplacementTimeout());
         controller = new PartitionController(

@@ -5,7 +5,7 @@ import dev.wildhearth.runtime.config.Ranges;
 import java.time.Duration;
 
 /**
- * Settings of a commit log replica. Only the leader's take effect, and it replicates those that decide a verdict.
+ * Settings of a commit log replica. Only the leader's take effect, and it replicates those that decide a decision.
  *
  * @param retentionBudgetBytes memory for records that stores have not flushed
  * @param storeReplacementTimeout how long a store may be silent before its copies are rebuilt on other stores

@@ -7,7 +7,7 @@ import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.DecodingException;
@@ -76,7 +76,7 @@ final class CommitService extends LeaderService<CommitRequest> {
                 }
             }
             case CommitRequest.ReleasePermit() -> permits.releasePermit(connection);
-            case CommitRequest.ExpectHistory(LogWitness witness) ->
+            case CommitRequest.ExpectHistory(QualifiedPosition witness) ->
                 positionGuard.checkClient(connection.getPeer(), witness);
             case CommitRequest.RecordLockWitness(LockWitness witness) -> handleLockWitness(connection, witness);
             case CommitRequest.EndOtherSessions(OpenSessions sessions) -> endOtherSessions(sessions);
@@ -158,7 +158,7 @@ final class CommitService extends LeaderService<CommitRequest> {
         }
     }
 
-    /** Validates only what identifies the batch. A fault in the rest becomes a verdict when the command applies. */
+    /** Validates only what identifies the batch. A fault in the rest becomes a decision when the command applies. */
     private void handleSubmission(Connection<LeaderMessage> connection, byte[] submission) {
         try {
             bindSession(

@@ -3,8 +3,8 @@ package dev.wildhearth.commitlog;
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.log.FeedMessage;
 import dev.wildhearth.cluster.log.FeedRequest;
-import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionHistory;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.log.RecoveryState;
 import dev.wildhearth.runtime.Connection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -33,7 +33,7 @@ final class FeedSubscriber {
     private final Int2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
 
     /** What the store had received before this connection, until the log has confirmed it. */
-    private @Nullable LogWitness unconfirmedWitness;
+    private @Nullable QualifiedPosition unconfirmedWitness;
 
     private long followCount;
 
@@ -58,7 +58,7 @@ final class FeedSubscriber {
 
     void handleRequest(FeedRequest request) {
         switch (request) {
-            case FeedRequest.ExpectHistory(LogWitness witness) -> unconfirmedWitness = witness;
+            case FeedRequest.ExpectHistory(QualifiedPosition witness) -> unconfirmedWitness = witness;
             case FeedRequest.Follow(int partition, long position) -> {
                 followCount++;
                 subscriptions.put(partition, new Subscription(partition, new RecordPages.Cursor(position)));

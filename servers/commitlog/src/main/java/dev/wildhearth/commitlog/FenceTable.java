@@ -96,17 +96,17 @@ final class FenceTable {
         return entries.findRows(guards.resourceIds());
     }
 
-    GuardPolicy.Verdict checkGuard(long row, Submission.Guards guards, int index) {
+    GuardPolicy.Decision checkGuard(long row, Submission.Guards guards, int index) {
         if (row == LongTable.NO_ROW) {
-            return GuardPolicy.Verdict.NO_FENCE_ENTRY;
+            return GuardPolicy.Decision.NO_FENCE_ENTRY;
         }
         if (entries.getValue(row, TOKEN_COLUMN) != guards.tokens()[index]) {
-            return GuardPolicy.Verdict.TOKEN_MISMATCH;
+            return GuardPolicy.Decision.TOKEN_MISMATCH;
         }
         long version = entries.getValue(row, VERSION_COLUMN);
         return version == UNKNOWN_VERSION || version == guards.expectedVersions()[index]
-                ? GuardPolicy.Verdict.CURRENT
-                : GuardPolicy.Verdict.VERSION_MISMATCH;
+                ? GuardPolicy.Decision.CURRENT
+                : GuardPolicy.Decision.VERSION_MISMATCH;
     }
 
     /** Records a guard of the batch accepted at {@code position}. */

@@ -2,10 +2,10 @@ package dev.wildhearth.commitlog;
 
 /** Decides which guards pass. It is a parameter so that a test can show that a weaker policy is detected. */
 public interface GuardPolicy {
-    GuardPolicy STRICT = verdict -> verdict == Verdict.CURRENT;
+    GuardPolicy STRICT = decision -> decision == Decision.CURRENT;
 
     /** The result of comparing a guard with its resource's fence entry. */
-    enum Verdict {
+    enum Decision {
         CURRENT,
         SESSION_ENDED,
         NO_FENCE_ENTRY,
@@ -13,5 +13,5 @@ public interface GuardPolicy {
         VERSION_MISMATCH
     }
 
-    boolean isAccepted(Verdict verdict);
+    boolean isAccepted(Decision decision);
 }

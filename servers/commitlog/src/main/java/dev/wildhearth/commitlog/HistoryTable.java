@@ -41,26 +41,26 @@ final class HistoryTable {
                 .toList();
     }
 
-    /** Copies reach their verdicts independently, so of two from one marker, the one that stops the partition prevails. */
-    void recordVerdict(int partition, PartitionChange.RecordVerdict verdict) {
+    /** Copies reach their assessments independently, so of two from one marker, the one that stops the partition prevails. */
+    void recordAssessment(int partition, PartitionChange.RecordAssessment assessment) {
         PartitionHistory history = getHistory(partition);
-        boolean isCurrent = verdict.stopReason().isPresent()
-                ? verdict.markerPosition() >= history.decisionPosition()
-                : verdict.markerPosition() > history.decisionPosition();
+        boolean isCurrent = assessment.stopReason().isPresent()
+                ? assessment.markerPosition() >= history.decisionPosition()
+                : assessment.markerPosition() > history.decisionPosition();
         if (isCurrent
-                && verdict.branchPosition() == history.branchPosition()
+                && assessment.branchPosition() == history.branchPosition()
                 && !history.stopReason().equals(Optional.of(StopReason.FORKED))) {
             historiesByPartition.put(
                     partition,
                     new PartitionHistory(
                             history.branchPosition(),
                             history.chosenStore(),
-                            verdict.markerPosition(),
-                            verdict.stopReason()));
+                            assessment.markerPosition(),
+                            assessment.stopReason()));
         }
     }
 
-    /** The chosen store resumes the partition with a verdict from {@code markerPosition}. */
+    /** The chosen store resumes the partition with an assessment from {@code markerPosition}. */
     void chooseBranch(int partition, NodeId store, long markerPosition) {
         lastBranchPosition = markerPosition;
         historiesByPartition.put(

@@ -1,10 +1,10 @@
 package dev.wildhearth.commitlog;
 
-import static dev.wildhearth.cluster.log.LogWitness.LOST_INCARNATION;
-import static dev.wildhearth.cluster.log.LogWitness.UNKNOWN_INCARNATION;
+import static dev.wildhearth.cluster.log.QualifiedPosition.LOST_INCARNATION;
+import static dev.wildhearth.cluster.log.QualifiedPosition.UNKNOWN_INCARNATION;
 
 import dev.wildhearth.cluster.log.LogHistory;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import java.util.List;
@@ -12,14 +12,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Replicated: the {@linkplain LogWitness incarnation} that assigned each position, for the latest incarnations. */
+/** Replicated: the {@linkplain QualifiedPosition incarnation} that assigned each position, for the latest incarnations. */
 final class IncarnationTable {
     private static final int MAX_INCARNATION_COUNT = 4096;
 
     /** A client whose cursor is older than this many incarnations downloads its view again. */
     private static final int PUBLISHED_INCARNATION_COUNT = 64;
 
-    private static final Codec<List<LogWitness>> CODEC = Codecs.createListCodec(Codecs.derive(LogWitness.class));
+    private static final Codec<List<QualifiedPosition>> CODEC =
+            Codecs.createListCodec(Codecs.derive(QualifiedPosition.class));
 
     private final NavigableMap<Long, Long> incarnationsByFirstPosition = new TreeMap<>();
 
@@ -41,12 +42,12 @@ final class IncarnationTable {
         return entry == null ? UNKNOWN_INCARNATION : entry.getValue();
     }
 
-    LogWitness createWitness(long position) {
-        return new LogWitness(position, getIncarnation(position));
+    QualifiedPosition createWitness(long position) {
+        return new QualifiedPosition(position, getIncarnation(position));
     }
 
     /** Requires that the log has reached the position of {@code witness}. */
-    boolean contradictsWitness(LogWitness witness) {
+    boolean contradictsWitness(QualifiedPosition witness) {
         long incarnation = getIncarnation(witness.position());
         return incarnation != UNKNOWN_INCARNATION
                 && incarnation != LOST_INCARNATION
@@ -54,14 +55,14 @@ final class IncarnationTable {
     }
 
     /** Returns the first position of each incarnation, in ascending order. */
-    List<LogWitness> listStarts() {
+    List<QualifiedPosition> listStarts() {
         return listLatestStarts(MAX_INCARNATION_COUNT);
     }
 
-    List<LogWitness> listLatestStarts(int maxCount) {
+    List<QualifiedPosition> listLatestStarts(int maxCount) {
         return incarnationsByFirstPosition.reversed().entrySet().stream()
                 .limit(maxCount)
-                .map(entry -> new LogWitness(entry.getKey(), entry.getValue()))
+                .map(entry -> new QualifiedPosition(entry.getKey(), entry.getValue()))
                 .toList()
                 .reversed();
     }

@@ -4,9 +4,9 @@ import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LogAdminRequest;
-import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.ProgressReport;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.Tag;
@@ -64,7 +64,7 @@ sealed interface LogCommand {
     @Tag(30)
     record ChangePartition(LogAdminRequest.ChangePartition request) implements LogCommand {}
 
-    /** Gives the following positions a new {@linkplain dev.wildhearth.cluster.log.LogWitness incarnation}. */
+    /** Gives the following positions a new {@linkplain dev.wildhearth.cluster.log.QualifiedPosition incarnation}. */
     @Tag(40)
     record StartIncarnation(long incarnation) implements LogCommand {}
 
@@ -93,7 +93,8 @@ sealed interface LogCommand {
      * @param lockWitness replaces the stored witness
      */
     @Tag(63)
-    record RecoverFromStores(AcceptRollback acceptance, List<LogWitness> incarnationStarts, LockWitness lockWitness)
+    record RecoverFromStores(
+            AcceptRollback acceptance, List<QualifiedPosition> incarnationStarts, LockWitness lockWitness)
             implements LogCommand {}
 
     /** Repeats a choice that a rollback has lost and {@code store} has adopted, unless the log has a later one. */

@@ -15,8 +15,8 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
-import dev.wildhearth.consensus.verdict.DecidingStateMachine;
-import dev.wildhearth.consensus.verdict.VerdictHash;
+import dev.wildhearth.consensus.decision.DecidingStateMachine;
+import dev.wildhearth.consensus.decision.DecisionHash;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -30,8 +30,8 @@ import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commit log's replicated state, and every verdict. Accepted records are part of the state until stores have
- * flushed them, so a snapshot preserves the verdicts and the Raft log can be truncated at any time.
+ * The commit log's replicated state, and every decision. Accepted records are part of the state until stores have
+ * flushed them, so a snapshot preserves the decisions and the Raft log can be truncated at any time.
  */
 final class LogStateMachine implements DecidingStateMachine {
     private static final int SNAPSHOT_FORMAT_VERSION = 5;
@@ -97,7 +97,7 @@ final class LogStateMachine implements DecidingStateMachine {
     private long epoch;
 
     /** What the current command has answered or moved. */
-    private VerdictHash verdict = new VerdictHash(0);
+    private DecisionHash decision = new DecisionHash(0);
 
     LogStateMachine(WorldSettings world, GuardPolicy guardPolicy, Listener listener) {
         this.world = world;
@@ -153,8 +153,8 @@ final class LogStateMachine implements DecidingStateMachine {
     }
 
     @Override
-    public long getLastVerdict() {
-        return new VerdictHash(verdict.getValue())
+    public long getLastDecision() {
+        return new DecisionHash(decision.getValue())
                 .add(epoch)
                 .add(partitions.getPosition())
                 .add(partitions.getRetainedBytes())
@@ -164,7 +164,7 @@ final class LogStateMachine implements DecidingStateMachine {
 
     @Override
     public void apply(byte[] command) {
-        verdict = new VerdictHash(0);
+        decision = new DecisionHash(0);
         if (new ByteReader(command).readInt() == Submission.FORMAT_TAG) {
             applySubmission(command);
             return;
@@ -202,7 +202,7 @@ final class LogStateMachine implements DecidingStateMachine {
             }
             case LogCommand.RestoreBranch(int index, NodeId store, long branchPosition) -> {
                 histories.restoreBranch(index, store, branchPosition);
-                verdict.add(histories.getHistory(index).branchPosition());
+                decision.add(histories.getHistory(index).branchPosition());
             }
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
             case LogCommand.AppendMarker(long requestId) -> {
@@ -308,7 +308,7 @@ final class LogStateMachine implements DecidingStateMachine {
             sessions.claimSession(claim);
         });
         boolean isAccepted = sessions.hasClaim(claim);
-        verdict.add(isAccepted ? 1 : 0);
+        decision.add(isAccepted ? 1 : 0);
         listener.onSessionAnswered(
                 claim.sessionId(), new LeaderMessage.ClaimResult(claim.sessionId(), claim.clientId(), isAccepted));
     }
@@ -317,7 +317,7 @@ final class LogStateMachine implements DecidingStateMachine {
         if (witness.includesWitness(lockWitness)) {
             lockWitness = witness;
         }
-        verdict.add(lockWitness.lastToken());
+        decision.add(lockWitness.lastToken());
     }
 
     private void acceptRollback(LogCommand.AcceptRollback command) {
@@ -336,21 +336,21 @@ final class LogStateMachine implements DecidingStateMachine {
     private void applyMove(int index, Consumer<Partition> step) {
         Partition partition = partitions.getPartition(index);
         step.accept(partition);
-        partition.getCopies().forEach(copy -> verdict.add(copy.store().index()));
-        verdict.add(partition.getAssignment().servingStores().size());
+        partition.getCopies().forEach(copy -> decision.add(copy.store().index()));
+        decision.add(partition.getAssignment().servingStores().size());
     }
 
     private void applyPartitionChange(LogAdminRequest.ChangePartition request) {
         int index = request.partition();
         switch (request.change()) {
             case PartitionChange.AppendMarker(boolean evictsFences) -> appendPartitionMarker(index, evictsFences);
-            case PartitionChange.RecordVerdict change -> histories.recordVerdict(index, change);
+            case PartitionChange.RecordAssessment change -> histories.recordAssessment(index, change);
             case PartitionChange.ChooseBranch(NodeId store) -> {
                 appendPartitionMarker(index, true);
                 histories.chooseBranch(index, store, partitions.getPosition());
             }
         }
-        verdict.add(histories.getHistory(index).decisionPosition());
+        decision.add(histories.getHistory(index).decisionPosition());
         listener.onMarkerAppended(request.requestId(), partitions.getPosition());
     }
 
@@ -380,7 +380,7 @@ final class LogStateMachine implements DecidingStateMachine {
         for (int index = 0; index < results.length; index++) {
             results[index] =
                     hasSessionEnded ? FenceResults.REFUSED : applier.applyAsLong(sessionId, requestedFences.get(index));
-            verdict.add(results[index]);
+            decision.add(results[index]);
             if (results[index] != FenceResults.REFUSED) {
                 // The choice of a branch changes a resource as a write does.
                 ResourceId resourceId =
@@ -393,7 +393,7 @@ final class LogStateMachine implements DecidingStateMachine {
         listener.onSessionAnswered(sessionId, new FenceResults(requestNumber, results));
     }
 
-    /** Only a stream's next batch gets a verdict. A duplicate or a batch after a gap changes nothing. */
+    /** Only a stream's next batch gets a decision. A duplicate or a batch after a gap changes nothing. */
     private void applySubmission(byte[] command) {
         var reader = new ByteReader(command);
         Submission.Header header = Submission.readHeader(reader);
@@ -408,7 +408,7 @@ final class LogStateMachine implements DecidingStateMachine {
             stream = applyBatch(stream, command, reader);
             sessions.putStream(stream);
         }
-        verdict.add(stream.acceptedCount()).add(stream.refusalReason().isPresent() ? 1 : 0);
+        decision.add(stream.acceptedCount()).add(stream.refusalReason().isPresent() ? 1 : 0);
         listener.onSessionAnswered(sessionId, stream);
     }
 
@@ -439,22 +439,22 @@ final class LogStateMachine implements DecidingStateMachine {
         boolean hasSessionEnded = sessions.hasEnded(sessionId);
         for (int index = 0; index < rows.length; index++) {
 
-            GuardPolicy.Verdict verdict = hasSessionEnded
-                    ? GuardPolicy.Verdict.SESSION_ENDED
+            GuardPolicy.Decision decision = hasSessionEnded
+                    ? GuardPolicy.Decision.SESSION_ENDED
                     : fences.checkGuard(rows[index], batch.guards(), index);
-            if (!guardPolicy.isAccepted(verdict)) {
-                if (verdict == GuardPolicy.Verdict.VERSION_MISMATCH) {
+            if (!guardPolicy.isAccepted(decision)) {
+                if (decision == GuardPolicy.Decision.VERSION_MISMATCH) {
                     listener.onVersionMismatch(
                             world.getPartition(new ResourceId(batch.guards().resourceIds()[index])));
                 }
                 return new Refusal(
-                        "guard failed: verdict=%s resourceId=%s token=%s expectedVersion=%s"
+                        "guard failed: decision=%s resourceId=%s token=%s expectedVersion=%s"
                                 .formatted(
-                                        verdict,
+                                        decision,
                                         new ResourceId(batch.guards().resourceIds()[index]),
                                         batch.guards().tokens()[index],
                                         batch.guards().expectedVersions()[index]),
-                        verdict != GuardPolicy.Verdict.VERSION_MISMATCH);
+                        decision != GuardPolicy.Decision.VERSION_MISMATCH);
             }
         }
         for (Submission.DeltaRange range : batch.partitions()) {

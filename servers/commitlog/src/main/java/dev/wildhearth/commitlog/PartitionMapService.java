@@ -2,15 +2,15 @@ package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.LogHistory;
-import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.runtime.Connection;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Pushes the partition map to workers, gateways and stores, and the position that each returns to later leaders. */
-final class PartitionMapService extends LeaderService<LogWitness> {
+final class PartitionMapService extends LeaderService<QualifiedPosition> {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMapService.class);
 
     private LeaderMessage.MapChanged publishedMap =
@@ -26,7 +26,7 @@ final class PartitionMapService extends LeaderService<LogWitness> {
     }
 
     @Override
-    void handleRequest(Connection<LeaderMessage> connection, LogWitness witness) {
+    void handleRequest(Connection<LeaderMessage> connection, QualifiedPosition witness) {
         positionGuard.checkClient(connection.getPeer(), witness);
     }
 

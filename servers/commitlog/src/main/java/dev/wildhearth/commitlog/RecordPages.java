@@ -73,7 +73,7 @@ final class RecordPages {
     /** Appends a record that consists of {@code header} and a range of {@code source}. */
     void appendRecord(long position, ByteWriter header, byte[] source, int offset, int length) {
         int recordBytes = header.size() + length;
-        // Page boundaries decide truncation and so verdicts. They depend on lengths only, which a snapshot preserves.
+        // Page boundaries decide truncation and so decisions. They depend on lengths only, which a snapshot preserves.
         if (openLength + recordBytes > PAGE_BYTES) {
             openPage(new byte[Math.max(PAGE_BYTES, recordBytes)]);
         } else if (openOffset > 0 || openBytes.length < PAGE_BYTES) {

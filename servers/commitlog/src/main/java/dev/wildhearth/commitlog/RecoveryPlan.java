@@ -1,8 +1,8 @@
 package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.lock.LockWitness;
-import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.ProgressReport;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.runtime.NodeId;
 import java.util.Arrays;
 import java.util.Collections;
@@ -89,13 +89,13 @@ final class RecoveryPlan {
                 .reduce(partitions.getPosition(), Math::max);
         return new LogCommand.RecoverFromStores(
                 new LogCommand.AcceptRollback(
-                        term, incarnation, lastPosition + LogWitness.SKIPPED_POSITION_COUNT, copyPositions),
+                        term, incarnation, lastPosition + QualifiedPosition.SKIPPED_POSITION_COUNT, copyPositions),
                 listRecoveredStarts(),
                 createLockWitness(incarnation, storedLockWitness));
     }
 
     /** Positions that every partition has keep their incarnations, so that a backup which ends at one can continue. */
-    private List<LogWitness> listRecoveredStarts() {
+    private List<QualifiedPosition> listRecoveredStarts() {
         ProgressReport latest = Collections.max(
                 reports.values(),
                 Comparator.comparingLong(report -> report.witness().position()));
@@ -107,9 +107,9 @@ final class RecoveryPlan {
         return Stream.concat(
                         latest.recoveryState().incarnationStarts().stream()
                                 .filter(start -> start.position() <= lastPosition)
-                                .map(start ->
-                                        new LogWitness(Math.max(start.position(), firstPosition), start.incarnation())),
-                        Stream.of(new LogWitness(lastPosition + 1, LogWitness.LOST_INCARNATION)))
+                                .map(start -> new QualifiedPosition(
+                                        Math.max(start.position(), firstPosition), start.incarnation())),
+                        Stream.of(new QualifiedPosition(lastPosition + 1, QualifiedPosition.LOST_INCARNATION)))
                 .toList();
     }
 

@@ -1,6 +1,6 @@
 package dev.wildhearth.commitlog;
 
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import java.util.ArrayList;
@@ -32,13 +32,13 @@ final class RollbackTable {
 
     /**
      * Returns whether a rollback that this table has lost may have discarded {@code position}. Each rollback skips
-     * {@link LogWitness#SKIPPED_POSITION_COUNT} positions, so a lost one lies only between a copy and a continuation that are
+     * {@link QualifiedPosition#SKIPPED_POSITION_COUNT} positions, so a lost one lies only between a copy and a continuation that are
      * about that far apart. The limit is half of it, because a discarded copy can be inside the skipped range.
      */
     boolean isUnconfirmedPosition(int partition, long position) {
         for (Rollback rollback : rollbacks) {
             if (position <= rollback.lastLostPosition()) {
-                return rollback.copyPositions()[partition] - position >= LogWitness.SKIPPED_POSITION_COUNT / 2;
+                return rollback.copyPositions()[partition] - position >= QualifiedPosition.SKIPPED_POSITION_COUNT / 2;
             }
         }
         return false;

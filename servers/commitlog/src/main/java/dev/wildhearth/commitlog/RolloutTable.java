@@ -8,7 +8,7 @@ import dev.wildhearth.codec.Codecs;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Replicated: the position at which each of the latest plug-in rollouts took effect. No verdict depends on it. */
+/** Replicated: the position at which each of the latest plug-in rollouts took effect. No decision depends on it. */
 final class RolloutTable {
     static final int MAX_START_COUNT = 1024;
 

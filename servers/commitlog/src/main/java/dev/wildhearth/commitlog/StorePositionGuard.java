@@ -1,7 +1,7 @@
 package dev.wildhearth.commitlog;
 
-import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.ProgressReport;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -69,14 +69,14 @@ final class StorePositionGuard {
     }
 
     /** Like {@link #checkReport}, for the witness that a client sends in each epoch. */
-    void checkClient(NodeId client, LogWitness witness) {
+    void checkClient(NodeId client, QualifiedPosition witness) {
         if (leadership.isAccepting() && !acceptance.isRequested() && !checkWitness(client, witness)) {
             checkPosition(client, witness.position());
         }
     }
 
     /** Returns whether the log has reached {@code witness}. A replica applies only committed entries, so none may disagree. */
-    boolean checkWitness(NodeId client, LogWitness witness) {
+    boolean checkWitness(NodeId client, QualifiedPosition witness) {
         boolean isReached = witness.position() <= state.getPartitions().getPosition();
         if (isReached && state.getIncarnations().contradictsWitness(witness)) {
             stopReplica(client, "reassigned_position=" + witness.position());

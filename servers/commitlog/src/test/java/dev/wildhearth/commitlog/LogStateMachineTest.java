@@ -209,7 +209,7 @@ class LogStateMachineTest {
     }
 
     @Property(seed = "1", tries = 300)
-    void malformedBatchBodyGetsVerdict(@ForAll byte[] body) {
+    void malformedBatchBodyGetsAssessment(@ForAll byte[] body) {
         var writer = new ByteWriter();
         writer.writeInt(Submission.FORMAT_TAG);
         Codecs.derive(Submission.Header.class).write(writer, new Submission.Header(SESSION_ID, answers.size(), 1));

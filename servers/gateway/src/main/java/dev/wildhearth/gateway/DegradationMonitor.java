@@ -83,7 +83,7 @@ final class DegradationMonitor {
     }
 
     private void takeSample() {
-        gatewayWaitNanos.addValue(load.getLastProbeDelayNanos());
+        gatewayWaitNanos.addValue(load.getLastSampleDelayNanos());
         medianWorkerDelayNanos.addValue(load.computeClusterDelayNanos() - load.getGatewayDelayNanos());
         wasLoginQueueEmpty |= waitingLoginCount.getAsInt() == 0;
         if (++sampleCount == SAMPLES_PER_WINDOW) {

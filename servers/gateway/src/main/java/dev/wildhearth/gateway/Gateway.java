@@ -72,7 +72,7 @@ public final class Gateway implements Server {
         var commitClock = new CommitClock();
         var router = new RequestRouter(
                 context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers);
-        new RoundTripProbe(context, placement, router.getDeadlineClock(), flushDelay::recordRoundTrip).start();
+        new RoundTripMonitor(context, placement, router.getDeadlineClock(), flushDelay::recordRoundTrip).start();
         var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos);
         var players = new PlayerRegistry(loop, settings);
         var admissionLimit = new AdmissionLimit(

@@ -8,35 +8,35 @@ import java.util.function.LongSupplier;
 
 /** Measures this gateway's {@link QueueDelay}: how long a task waits for the event loop, plus the transport's queues. */
 final class LoadMonitor {
-    private static final long PROBE_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long SAMPLE_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
 
-    /** Probes are scheduled this far ahead, or a growing queue would be measured ever more rarely. */
-    private static final long PROBE_HORIZON_NANOS = 4 * QueueDelay.TARGET_NANOS;
+    /** Samples are scheduled this far ahead, or a growing queue would be measured ever more rarely. */
+    private static final long SAMPLE_HORIZON_NANOS = 4 * QueueDelay.TARGET_NANOS;
 
     private final EventLoop loop;
     private final QueueDelay queueDelay;
     private final LongSupplier workerDelayNanos;
 
-    /** The longest wait in the transport's queues that was reported since the last probe. */
+    /** The longest wait in the transport's queues that was reported since the last sample. */
     private long transportDelayNanos;
 
     private long lastDueNanos;
-    private long lastProbeDelayNanos;
+    private long lastSampleDelayNanos;
 
     LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos) {
         this.loop = loop;
         this.workerDelayNanos = workerDelayNanos;
         queueDelay = new QueueDelay(metrics.getGauge(
                 "gateway_queue_delay_milliseconds", "Minimum queueing delay of the last 100 ms; it shows overload"));
-        scheduleProbes(loop.getMonotonicNanos());
+        scheduleSamples(loop.getMonotonicNanos());
     }
 
     long getGatewayDelayNanos() {
         return queueDelay.getDelayNanos();
     }
 
-    long getLastProbeDelayNanos() {
-        return lastProbeDelayNanos;
+    long getLastSampleDelayNanos() {
+        return lastSampleDelayNanos;
     }
 
     /** Adds the delay of the median worker, so that one overloaded town does not count. */
@@ -48,19 +48,19 @@ final class LoadMonitor {
         transportDelayNanos = Math.max(transportDelayNanos, delayNanos);
     }
 
-    private void scheduleProbes(long nowNanos) {
-        while (lastDueNanos < nowNanos + PROBE_HORIZON_NANOS) {
-            long dueNanos = Math.max(lastDueNanos, nowNanos) + PROBE_PERIOD_NANOS;
-            loop.schedule(Duration.ofNanos(dueNanos - nowNanos), () -> loop.execute(() -> finishProbe(dueNanos)));
+    private void scheduleSamples(long nowNanos) {
+        while (lastDueNanos < nowNanos + SAMPLE_HORIZON_NANOS) {
+            long dueNanos = Math.max(lastDueNanos, nowNanos) + SAMPLE_PERIOD_NANOS;
+            loop.schedule(Duration.ofNanos(dueNanos - nowNanos), () -> loop.execute(() -> finishSample(dueNanos)));
             lastDueNanos = dueNanos;
         }
     }
 
-    private void finishProbe(long dueNanos) {
+    private void finishSample(long dueNanos) {
         long nowNanos = loop.getMonotonicNanos();
-        lastProbeDelayNanos = Math.max(0, nowNanos - dueNanos) + transportDelayNanos;
-        queueDelay.recordDelay(lastProbeDelayNanos, nowNanos);
+        lastSampleDelayNanos = Math.max(0, nowNanos - dueNanos) + transportDelayNanos;
+        queueDelay.recordDelay(lastSampleDelayNanos, nowNanos);
         transportDelayNanos = 0;
-        scheduleProbes(nowNanos);
+        scheduleSamples(nowNanos);
     }
 }

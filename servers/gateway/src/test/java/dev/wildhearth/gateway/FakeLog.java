@@ -1,7 +1,7 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.cluster.log.LogHistory;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
@@ -21,9 +21,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The committed history that fake workers append to and fake stores replay. Position N is its Nth delta. */
 final class FakeLog {
-    private static final AtomicLong LAST_INCARNATION = new AtomicLong(LogWitness.LOST_INCARNATION);
+    private static final AtomicLong LAST_INCARNATION = new AtomicLong(QualifiedPosition.LOST_INCARNATION);
 
-    final LogHistory history = new LogHistory(List.of(new LogWitness(1, LAST_INCARNATION.incrementAndGet())), 0);
+    final LogHistory history = new LogHistory(List.of(new QualifiedPosition(1, LAST_INCARNATION.incrementAndGet())), 0);
     private final List<ResourceDelta> deltas = new ArrayList<>();
     private final Map<ResourceId, Resource> resources = new HashMap<>();
 

@@ -1,6 +1,6 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.cluster.edit.BatchAdvice;
+import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -61,7 +61,7 @@ final class FakeWorker {
                         message.requests().stream()
                                 .map(FakeWorker.this::runRequest)
                                 .toList(),
-                        BatchAdvice.NONE,
+                        BatchingHint.NONE,
                         false,
                         queueDelayMicros,
                         0);

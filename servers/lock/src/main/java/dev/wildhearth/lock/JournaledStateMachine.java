@@ -1,6 +1,6 @@
 package dev.wildhearth.lock;
 
-import dev.wildhearth.consensus.verdict.DecidingStateMachine;
+import dev.wildhearth.consensus.decision.DecidingStateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 /** Makes the lease journal durable before a snapshot, because a restart replays no event that precedes the snapshot. */
 record JournaledStateMachine(LockState state, LeaseJournal journal) implements DecidingStateMachine {
     @Override
-    public long getLastVerdict() {
-        return state.getLastVerdict();
+    public long getLastDecision() {
+        return state.getLastDecision();
     }
 
     @Override

@@ -7,7 +7,7 @@ import dev.wildhearth.cluster.lock.SessionProtocol;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.consensus.Replica;
-import dev.wildhearth.consensus.verdict.VerdictMonitor;
+import dev.wildhearth.consensus.decision.DecisionMonitor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
@@ -34,7 +34,7 @@ public final class LockServer implements Server {
         var journal = new LeaseJournal(node, settings.journalBytes());
         var metrics = new LockMetrics(node.metrics());
         var state = new LockState(world, journal);
-        Replica replica = VerdictMonitor.startReplica(
+        Replica replica = DecisionMonitor.startReplica(
                 node, replicaFactory, new JournaledStateMachine(state, journal), new LeadershipListener());
         context = new ReplicaContext(node, world, settings, state, replica, journal, metrics);
 

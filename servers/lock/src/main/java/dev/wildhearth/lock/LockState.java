@@ -11,8 +11,8 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.consensus.LongTable;
-import dev.wildhearth.consensus.verdict.DecidingStateMachine;
-import dev.wildhearth.consensus.verdict.VerdictHash;
+import dev.wildhearth.consensus.decision.DecidingStateMachine;
+import dev.wildhearth.consensus.decision.DecisionHash;
 import dev.wildhearth.lock.planner.PlacementChange;
 import dev.wildhearth.lock.planner.Regions;
 import dev.wildhearth.world.FencingToken;
@@ -113,7 +113,7 @@ final class LockState implements DecidingStateMachine {
     private long lastEventNumber;
 
     /** The events that the current command has sent to sessions. */
-    private VerdictHash verdict = new VerdictHash(0);
+    private DecisionHash decision = new DecisionHash(0);
 
     LockState(WorldSettings world, EventRecorder recorder) {
         this.recorder = recorder;
@@ -151,8 +151,8 @@ final class LockState implements DecidingStateMachine {
     }
 
     @Override
-    public long getLastVerdict() {
-        return new VerdictHash(verdict.getValue())
+    public long getLastDecision() {
+        return new DecisionHash(decision.getValue())
                 .add(lastEventNumber)
                 .add(leases.getLastToken())
                 .add(leases.getRowCount())
@@ -163,7 +163,7 @@ final class LockState implements DecidingStateMachine {
 
     @Override
     public void apply(byte[] encodedProposal) {
-        verdict = new VerdictHash(0);
+        decision = new DecisionHash(0);
         LockCommand.Proposal proposal = LockCommand.Proposal.CODEC.decode(encodedProposal);
         proposedAtMillis = proposal.proposedAtMillis();
         long previousToken = leases.getLastToken();
@@ -195,7 +195,7 @@ final class LockState implements DecidingStateMachine {
             }
             case LockCommand.RecordWorldTime time -> {
                 worldMillis = Math.max(worldMillis, time.worldMillis());
-                verdict.add(worldMillis);
+                decision.add(worldMillis);
             }
             case LockCommand.SweepLeases _ -> leases.sweepEndedRows();
             case LockCommand.ChangePlacement command -> changePlacement(command.change());
@@ -416,7 +416,7 @@ final class LockState implements DecidingStateMachine {
                 notifiedSessions.add(holder);
             }
             holder.outbox.addEvent(kind, resourceId, token);
-            verdict.add(holder.getId().value()).add(kind).add(resourceId).add(token);
+            decision.add(holder.getId().value()).add(kind).add(resourceId).add(token);
         }
     }
 }

@@ -126,7 +126,7 @@ final class WorkerSession implements SliceListener {
         return pipeline.isFull()
                 || rollout.isPaused()
                 || !rules.hasUniqueItemIds()
-                || !leases.getCache().tryMakeRoom();
+                || !leases.getCache().tryFreeCapacity();
     }
 
     @Override

@@ -49,10 +49,10 @@ public final class Checker {
     }
 
     /** Checks the union of the evidence in {@code directories}. */
-    public static Verdict checkRun(List<Path> directories, Function<StorageManifest, GeneratedWorld> worldFactory) {
+    public static CheckResult checkRun(List<Path> directories, Function<StorageManifest, GeneratedWorld> worldFactory) {
         var checker = new Checker(directories);
         checker.runTask(() -> checker.checkEvidence(worldFactory));
-        return checker.findings.toVerdict();
+        return checker.findings.toCheckResult();
     }
 
     private void checkEvidence(Function<StorageManifest, GeneratedWorld> worldFactory) {

@@ -13,12 +13,12 @@ final class Findings {
     private static final int MAX_EXAMPLES_PER_INVARIANT = 10;
 
     private final Map<Invariant, Long> violationCounts = new EnumMap<>(Invariant.class);
-    private final List<Verdict.Violation> examples = new ArrayList<>();
+    private final List<CheckResult.Violation> examples = new ArrayList<>();
     private final SortedMap<String, Long> statistics = new TreeMap<>();
 
     synchronized void addViolation(Invariant invariant, String message) {
         if (violationCounts.merge(invariant, 1L, Long::sum) <= MAX_EXAMPLES_PER_INVARIANT) {
-            examples.add(new Verdict.Violation(invariant, message));
+            examples.add(new CheckResult.Violation(invariant, message));
         }
     }
 
@@ -26,8 +26,9 @@ final class Findings {
         statistics.merge(name, count, Long::sum);
     }
 
-    synchronized Verdict toVerdict() {
-        examples.sort(Comparator.comparing(Verdict.Violation::invariant).thenComparing(Verdict.Violation::message));
-        return new Verdict(new EnumMap<>(violationCounts), List.copyOf(examples), new TreeMap<>(statistics));
+    synchronized CheckResult toCheckResult() {
+        examples.sort(
+                Comparator.comparing(CheckResult.Violation::invariant).thenComparing(CheckResult.Violation::message));
+        return new CheckResult(new EnumMap<>(violationCounts), List.copyOf(examples), new TreeMap<>(statistics));
     }
 }

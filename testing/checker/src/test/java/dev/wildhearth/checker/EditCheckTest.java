@@ -154,9 +154,9 @@ class EditCheckTest {
     void detectsItemsCreatedByLogin() {
         run.commitWrites(PLAYER_ID, 0, 0, writeSlot(INVENTORY, STONE, 11));
 
-        Verdict verdict = run.assertViolations(Invariant.ATOMICITY, Invariant.ITEM_CONSERVATION);
+        CheckResult checkResult = run.assertViolations(Invariant.ATOMICITY, Invariant.ITEM_CONSERVATION);
 
-        assertThat(verdict.toString()).contains("itemType=1 expectedTotal=10 storedTotal=11");
+        assertThat(checkResult.toString()).contains("itemType=1 expectedTotal=10 storedTotal=11");
     }
 
     private long sendPlacement(EditStatus replyStatus) {

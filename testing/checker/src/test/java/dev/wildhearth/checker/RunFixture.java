@@ -232,18 +232,20 @@ final class RunFixture {
     }
 
     /** Asserts that the checker finds exactly the violations of {@code expectedInvariants}. */
-    Verdict assertViolations(Invariant... expectedInvariants) {
+    CheckResult assertViolations(Invariant... expectedInvariants) {
         writeEvidence();
-        Verdict verdict = checkEvidence();
-        assertThat(verdict.violationCounts().keySet()).as("%s", verdict).containsExactlyInAnyOrder(expectedInvariants);
-        return verdict;
+        CheckResult checkResult = checkEvidence();
+        assertThat(checkResult.violationCounts().keySet())
+                .as("%s", checkResult)
+                .containsExactlyInAnyOrder(expectedInvariants);
+        return checkResult;
     }
 
     void assertValid() {
         assertThat(assertViolations().getInvariants()).doesNotContainValue(false);
     }
 
-    Verdict checkEvidence() {
+    CheckResult checkEvidence() {
         return Checker.checkRun(List.of(directory), _ -> WORLD);
     }
 

@@ -177,8 +177,8 @@ class StorageCheckTest {
     }
 
     private void assertNoInvariantShown() {
-        Verdict verdict = run.checkEvidence();
-        assertThat(verdict.isPassed()).isFalse();
-        assertThat(verdict.getInvariants()).doesNotContainValue(true);
+        CheckResult checkResult = run.checkEvidence();
+        assertThat(checkResult.isPassed()).isFalse();
+        assertThat(checkResult.getInvariants()).doesNotContainValue(true);
     }
 }

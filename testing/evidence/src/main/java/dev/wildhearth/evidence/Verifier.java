@@ -1,8 +1,8 @@
 package dev.wildhearth.evidence;
 
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.Checker;
 import dev.wildhearth.checker.GeneratedWorld;
-import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -31,7 +31,7 @@ public final class Verifier {
     private Verifier() {}
 
     /** Merges and checks the evidence of one run, which may be spread over {@code directories}. */
-    public static Verdict verify(List<Path> directories) {
+    public static CheckResult verify(List<Path> directories) {
         return Checker.checkRun(directories, manifest -> {
             WorldSettings settings = WORLD_CODEC.decode(manifest.worldSettings());
             return new SeededWorld(settings, new TerrainGenerator(settings));

@@ -1,7 +1,7 @@
 package dev.wildhearth.evidence;
 
 import com.google.protobuf.ByteString;
-import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.format.EvidenceFiles;
 import dev.wildhearth.checker.format.EvidenceWriter;
 import dev.wildhearth.checker.format.FaultTimeline;
@@ -158,7 +158,7 @@ final class EngineRun implements Environment {
         writeState(EvidenceFiles.INITIAL_STATE, StorageConverter::convertInitialImage);
     }
 
-    Verdict verifyRun() {
+    CheckResult verifyRun() {
         history.close();
         new FaultTimeline().writeTo(directory);
         writeState(EvidenceFiles.FINAL_STATE, new StorageConverter(WORLD)::convertFinalImage);

@@ -2,7 +2,7 @@ package dev.wildhearth.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
@@ -57,11 +57,11 @@ class GameAgreementTest {
         var run = new EngineRun(directory);
         playActions(run);
 
-        Verdict verdict = run.verifyRun();
+        CheckResult checkResult = run.verifyRun();
 
-        assertThat(verdict.violations()).isEmpty();
+        assertThat(checkResult.violations()).isEmpty();
         assertThat(savedActions).containsAll(ACTION_IDS);
-        assertThat(verdict.statistics().get("machine_step_count")).isPositive();
+        assertThat(checkResult.statistics().get("machine_step_count")).isPositive();
     }
 
     @Test
@@ -72,10 +72,10 @@ class GameAgreementTest {
         run.startNewRun();
         playActions(run);
 
-        Verdict verdict = run.verifyRun();
+        CheckResult checkResult = run.verifyRun();
 
-        assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.statistics().get("saved_edit_count")).isPositive();
+        assertThat(checkResult.violations()).isEmpty();
+        assertThat(checkResult.statistics().get("saved_edit_count")).isPositive();
     }
 
     private void playActions(EngineRun run) {

@@ -3,8 +3,8 @@ package dev.wildhearth.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.Invariant;
-import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ReceivedFrame;
@@ -274,10 +274,12 @@ class ViewRecordingTest {
                 .build();
     }
 
-    private Verdict assertViolations(Invariant... expectedInvariants) {
+    private CheckResult assertViolations(Invariant... expectedInvariants) {
         viewer.recordFinalView(Position.getDefaultInstance());
-        Verdict verdict = run.verifyRun();
-        assertThat(verdict.violationCounts().keySet()).as("%s", verdict).containsExactlyInAnyOrder(expectedInvariants);
-        return verdict;
+        CheckResult checkResult = run.verifyRun();
+        assertThat(checkResult.violationCounts().keySet())
+                .as("%s", checkResult)
+                .containsExactlyInAnyOrder(expectedInvariants);
+        return checkResult;
     }
 }

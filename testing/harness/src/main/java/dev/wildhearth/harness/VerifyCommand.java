@@ -68,7 +68,7 @@ public final class VerifyCommand implements Callable<Integer> {
             verification.report().writeFiles(outputDirectory.get());
             TextReport.formatLines(verification.report()).forEach(output);
         }
-        output.accept(verification.verdict().toString());
-        return verification.verdict().isPassed() ? 0 : 1;
+        output.accept(verification.checkResult().toString());
+        return verification.checkResult().isPassed() ? 0 : 1;
     }
 }

@@ -1,8 +1,8 @@
 package dev.wildhearth.simulator;
 
 import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.Invariant;
-import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.cluster.store.ComparisonProgress;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Role;
@@ -113,7 +113,7 @@ public final class SeedRun {
         cluster.waitUntilReplicated();
         checkCopies(faults.hasDamagedRows());
         checkAuditRetention();
-        checkVerdict(evidence.verifyRun(), faults.getUndecidableInvariants());
+        checkCheckResult(evidence.verifyRun(), faults.getUndecidableInvariants());
     }
 
     /** Returns how much slower the CPUs are during the faults, or nothing if work takes no time in this seed. */
@@ -163,11 +163,11 @@ public final class SeedRun {
         }
     }
 
-    private void checkVerdict(Verdict verdict, Set<Invariant> undecidableInvariants) {
-        verdict.statistics().forEach((name, count) -> cluster.getTrace().addCount("checked." + name, count));
-        List<String> violations = verdict.violations().stream()
+    private void checkCheckResult(CheckResult checkResult, Set<Invariant> undecidableInvariants) {
+        checkResult.statistics().forEach((name, count) -> cluster.getTrace().addCount("checked." + name, count));
+        List<String> violations = checkResult.violations().stream()
                 .filter(violation -> !undecidableInvariants.contains(violation.invariant()))
-                .map(Verdict.Violation::toString)
+                .map(CheckResult.Violation::toString)
                 .toList();
         if (!violations.isEmpty()) {
             throw new AssertionError(String.join("\n", violations));

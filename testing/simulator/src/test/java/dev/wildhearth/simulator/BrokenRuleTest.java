@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.Invariant;
-import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
@@ -388,7 +388,7 @@ class BrokenRuleTest {
                 .hasMessageContaining("partition is stopped because the history has forked");
     }
 
-    private static Verdict runScenario(
+    private static CheckResult runScenario(
             SimulationSettings settings,
             BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory,
             Consumer<TestCluster> scenario) {

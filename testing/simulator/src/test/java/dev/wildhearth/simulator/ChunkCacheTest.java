@@ -3,8 +3,8 @@ package dev.wildhearth.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.Invariant;
-import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.cache.ChunkCache;
 import dev.wildhearth.protocol.ChunkSnapshot;
@@ -96,7 +96,7 @@ class ChunkCacheTest {
         };
     }
 
-    private static Verdict restartClient(ChunkCache cache) {
+    private static CheckResult restartClient(ChunkCache cache) {
         ClientSettings settings =
                 ClientSettings.DEFAULTS.withViewRadiusChunks(1).withChunkCache(cache);
         try (var cluster = new TestCluster()) {

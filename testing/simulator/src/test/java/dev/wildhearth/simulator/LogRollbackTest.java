@@ -11,7 +11,7 @@ import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.LogHead;
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.commitlog.RollbackAcceptance;
 import dev.wildhearth.game.Materials;
 import dev.wildhearth.protocol.Position;
@@ -324,7 +324,7 @@ class LogRollbackTest {
         try (var cluster = new TestCluster()) {
             PlayerClient player = cluster.logIn(1);
             var disks = new DiskDamage(cluster.servers);
-            var witnesses = new ArrayList<LogWitness>();
+            var witnesses = new ArrayList<QualifiedPosition>();
             for (int count = 0; count < 2; count++) {
                 cluster.restartAfterPowerLoss();
                 cluster.saveEdit(player, Town.changeAllChunks());

@@ -3,7 +3,7 @@ package dev.wildhearth.simulator;
 import static dev.wildhearth.simulator.TestCluster.getWorkerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.lock.planner.PlacementSettings;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
@@ -49,9 +49,9 @@ class MachineHandoverTest {
         cluster.getWorker(0).ensureRunning();
         assertBothMachinesMoveItems();
 
-        Verdict verdict = cluster.verifyRun();
-        assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.statistics()).containsEntry("item_count", 1L);
+        CheckResult checkResult = cluster.verifyRun();
+        assertThat(checkResult.violations()).isEmpty();
+        assertThat(checkResult.statistics()).containsEntry("item_count", 1L);
     }
 
     private void assertBothMachinesMoveItems() {

@@ -4,7 +4,7 @@ import static dev.wildhearth.simulator.cluster.SimulatedCluster.LIVENESS_TIMEOUT
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
-import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
@@ -318,7 +318,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Ends the run. Every fault must have been reversed. */
-    Verdict verifyRun() {
+    CheckResult verifyRun() {
         servers.waitUntilServing();
         servers.waitUntilReplicated();
         runMillis(3000);

@@ -3,7 +3,7 @@ package dev.wildhearth.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
-import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.Choices;
@@ -145,10 +145,10 @@ class UndoFaultTest {
             }
             simulation.runFor(Duration.ofSeconds(5));
             workload.recordFinalViews();
-            Verdict verdict = evidence.verifyRun();
-            assertThat(verdict.violations())
+            CheckResult checkResult = evidence.verifyRun();
+            assertThat(checkResult.violations())
                     .allMatch(violation -> faults.getUndecidableInvariants().contains(violation.invariant()));
-            assertThat(verdict.statistics())
+            assertThat(checkResult.statistics())
                     .containsEntry("reverted_edit_count", report.revertedEditCount() - report.cancelledEditCount());
         }
     }

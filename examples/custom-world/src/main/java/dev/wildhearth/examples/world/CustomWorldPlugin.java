@@ -25,12 +25,12 @@ public final class CustomWorldPlugin implements GamePlugin {
             var torches = ItemStack.of(TORCH, 8);
             transaction.declareCreated(torches);
             transaction.getActorInventory().addItems(torches);
-            return findHome(transaction);
+            return findSpawnPosition(transaction);
         });
     }
 
     /** Returns the position above the highest solid block at the center of the actor's plot. */
-    private static BlockPosition findHome(ActionTransaction transaction) {
+    private static BlockPosition findSpawnPosition(ActionTransaction transaction) {
         int plotIndex = (int) (transaction.getActor().playerId() % (SIDE_PLOTS * SIDE_PLOTS));
         int x = plotIndex % SIDE_PLOTS * WalledPlots.PLOT_SIDE + WalledPlots.PLOT_SIDE / 2;
         int z = plotIndex / SIDE_PLOTS * WalledPlots.PLOT_SIDE + WalledPlots.PLOT_SIDE / 2;
@@ -50,7 +50,7 @@ public final class CustomWorldPlugin implements GamePlugin {
 
         @Override
         public void apply(byte[] payload, ActionTransaction transaction) {
-            transaction.teleportPlayer(transaction.getActor().playerId(), findHome(transaction));
+            transaction.teleportPlayer(transaction.getActor().playerId(), findSpawnPosition(transaction));
         }
     }
 }

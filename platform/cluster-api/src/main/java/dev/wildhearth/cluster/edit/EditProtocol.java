@@ -33,25 +33,25 @@ public final class EditProtocol {
      */
     public record Replies(
             List<PlayerReply> replies,
-            BatchAdvice advice,
+            BatchingHint hint,
             boolean lacksPartition,
             int queueDelayMicros,
             long deadlineClockNanos) {
         /** The answer to a ping from a worker that can commit. */
-        public static final Replies READY = new Replies(List.of(), BatchAdvice.NONE);
+        public static final Replies READY = new Replies(List.of(), BatchingHint.NONE);
 
         /** Like {@link #READY}, from a worker that cannot read some partition. */
-        public static final Replies PARTLY_READY = new Replies(List.of(), BatchAdvice.NONE, true, 0, 0);
+        public static final Replies PARTLY_READY = new Replies(List.of(), BatchingHint.NONE, true, 0, 0);
 
         /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
-        public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)), BatchAdvice.NONE);
+        public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)), BatchingHint.NONE);
 
-        public Replies(List<PlayerReply> replies, BatchAdvice advice) {
-            this(replies, advice, false, 0, 0);
+        public Replies(List<PlayerReply> replies, BatchingHint hint) {
+            this(replies, hint, false, 0, 0);
         }
 
         public Replies withDeadlineClock(long clockNanos) {
-            return new Replies(replies, advice, lacksPartition, queueDelayMicros, clockNanos);
+            return new Replies(replies, hint, lacksPartition, queueDelayMicros, clockNanos);
         }
     }
 

@@ -29,15 +29,15 @@ public final class HealthMonitor {
     private final Server server;
     private final PingSender pings;
     private final ReportExchange reports;
-    private final Map<Role, SlowNodeJudge> judges = new EnumMap<>(Role.class);
+    private final Map<Role, SlowNodeDetector> detectors = new EnumMap<>(Role.class);
     private long leaderRoundCount;
 
     private HealthMonitor(NodeContext context, Server server) {
         this.context = context;
         this.server = server;
         Predicate<NodeId> canTakeWork = nodeId -> nodeId.role() != Role.WORKER || server.hasWorkerSession(nodeId);
-        SlowNodeJudge.JUDGED_ROLES.forEach(role ->
-                judges.put(role, new SlowNodeJudge(role, context.topology(), canTakeWork, server::isBacklogShared)));
+        SlowNodeDetector.JUDGED_ROLES.forEach(role -> detectors.put(
+                role, new SlowNodeDetector(role, context.topology(), canTakeWork, server::isBacklogShared)));
         pings = new PingSender(context, this::isSuspected);
         reports = new ReportExchange(context);
     }
@@ -47,13 +47,14 @@ public final class HealthMonitor {
         context.network().listen(HealthProtocols.PING, new PingResponder(context, server)::acceptConnection);
         context.slowNodes().addListener(new VerdictReporter(context, server)::reportChanges);
         if (context.nodeId().role() == Role.LOCK) {
-            context.loop().scheduleRepeating(SlowNodeJudge.ROUND_PERIOD, new HealthMonitor(context, server)::runRound);
+            context.loop()
+                    .scheduleRepeating(SlowNodeDetector.ROUND_PERIOD, new HealthMonitor(context, server)::runRound);
         }
         return server;
     }
 
     private boolean isSuspected(NodeId nodeId) {
-        return requireNonNull(judges.get(nodeId.role())).isSuspected(nodeId);
+        return requireNonNull(detectors.get(nodeId.role())).isSuspected(nodeId);
     }
 
     private void runRound() {
@@ -61,9 +62,10 @@ public final class HealthMonitor {
         reports.publishReport(pings.createReport());
         List<Measurement> measurements = reports.combineReports();
         measurements.forEach(this::updateGauges);
-        judges.values()
-                .forEach(judge ->
-                        judge.recordRound(measurements, context.slowNodes().getVerdicts()));
+        detectors
+                .values()
+                .forEach(detector ->
+                        detector.recordRound(measurements, context.slowNodes().getVerdicts()));
         if (server.isLeader()) {
             publishVerdicts();
         } else {
@@ -73,8 +75,8 @@ public final class HealthMonitor {
     }
 
     private void publishVerdicts() {
-        List<Verdict> verdicts = judges.values().stream()
-                .flatMap(judge -> judge.decideVerdicts().stream())
+        List<Verdict> verdicts = detectors.values().stream()
+                .flatMap(detector -> detector.decideVerdicts().stream())
                 .toList();
         if (++leaderRoundCount > TAKEOVER_ROUNDS
                 || !verdicts.equals(context.slowNodes().getVerdicts())) {

@@ -5,19 +5,19 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link SlowNodeJudge} remembers of one node. All durations are counted in its rounds. */
+/** What a {@link SlowNodeDetector} remembers of one node. All durations are counted in its rounds. */
 final class NodeRecord {
     /** A node must be an outlier for over two windows of samples, so that two pauses are not enough. */
     private static final int VERDICT_SCORE = 9;
 
     /** A new process is slow while it loads classes and opens connections, so it must be an outlier for longer. */
-    private static final int STARTUP_ROUNDS = SlowNodeJudge.countRounds(Duration.ofSeconds(8));
+    private static final int STARTUP_ROUNDS = SlowNodeDetector.countRounds(Duration.ofSeconds(8));
 
-    private static final int MIN_RECOVERY_ROUNDS = SlowNodeJudge.countRounds(Duration.ofSeconds(10));
-    private static final int MAX_RECOVERY_ROUNDS = SlowNodeJudge.countRounds(Duration.ofMinutes(20));
+    private static final int MIN_RECOVERY_ROUNDS = SlowNodeDetector.countRounds(Duration.ofSeconds(10));
+    private static final int MAX_RECOVERY_ROUNDS = SlowNodeDetector.countRounds(Duration.ofMinutes(20));
 
     /** A verdict this soon after the previous one doubles the recovery time. */
-    private static final int RELAPSE_ROUNDS = SlowNodeJudge.countRounds(Duration.ofMinutes(5));
+    private static final int RELAPSE_ROUNDS = SlowNodeDetector.countRounds(Duration.ofMinutes(5));
 
     /** Rises in each round in which the node is an outlier, and falls in each other round in which it answers. */
     private int score;

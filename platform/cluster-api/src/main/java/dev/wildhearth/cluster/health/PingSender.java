@@ -33,7 +33,7 @@ final class PingSender {
     /** Follows the cluster file. */
     void updateChannels() {
         Set<NodeId> peers = new HashSet<>();
-        for (Role role : SlowNodeJudge.JUDGED_ROLES) {
+        for (Role role : SlowNodeDetector.JUDGED_ROLES) {
             peers.addAll(context.topology().getNodes(role));
         }
         peers.remove(context.nodeId());

@@ -72,7 +72,7 @@ public sealed interface CommitRequest extends Idempotent {
 
     /** Precedes the other requests of each epoch. */
     @Tag(12)
-    record ExpectHistory(LogWitness witness) implements CommitRequest {}
+    record ExpectHistory(QualifiedPosition witness) implements CommitRequest {}
 
     /** Ends the sessions that had ended in {@code sessions}, even if the leader does not reach the lock service. */
     @Tag(20)

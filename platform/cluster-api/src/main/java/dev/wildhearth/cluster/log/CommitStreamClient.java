@@ -59,7 +59,7 @@ public final class CommitStreamClient implements CommitStream {
 
     private Optional<NodeId> epochLeader = Optional.empty();
 
-    private LogWitness logWitness = LogWitness.NONE;
+    private QualifiedPosition logWitness = QualifiedPosition.NONE;
     private LockWitness lockWitness = LockWitness.NONE;
     private Optional<CommitRequest> sessionEndRequest = Optional.empty();
     private Optional<CommitRequest> rolloutReport = Optional.empty();
@@ -256,7 +256,7 @@ public final class CommitStreamClient implements CommitStream {
             listener.onLockWitnessConflict(storedWitness);
         } else if (message instanceof LeaderMessage.StreamAnswer(var status, long incarnation)
                 && claimWitness.isEmpty()) {
-            logWitness = logWitness.selectLater(new LogWitness(status.position(), incarnation));
+            logWitness = logWitness.selectLater(new QualifiedPosition(status.position(), incarnation));
             handleStreamStatus(status);
         } else if (message instanceof LeaderMessage.FenceResults results && claimWitness.isEmpty()) {
             handleFenceResults(results);

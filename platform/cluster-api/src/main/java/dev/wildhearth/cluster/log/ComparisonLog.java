@@ -17,7 +17,7 @@ public interface ComparisonLog {
      * Stops a partition, or resumes it if {@code stopReason} is empty, because of the comparison at {@code
      * markerPosition}. It is ignored after a later decision, and unless {@code branchPosition} is the partition's.
      */
-    void reportVerdict(
+    void reportAssessment(
             int partition, long branchPosition, long markerPosition, Optional<PartitionHistory.StopReason> stopReason);
 
     /** {@code listener} receives the partition of a resource that a worker read with another version than the log's. */

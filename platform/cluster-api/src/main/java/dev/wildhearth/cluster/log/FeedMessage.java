@@ -8,7 +8,7 @@ import java.util.Optional;
  *
  * @param followCount the number of this connection's {@link FeedRequest.Follow} requests that the message reflects
  * @param position the replica's applied position: the watermark of every followed partition that is not lagging
- * @param incarnation the {@linkplain LogWitness incarnation} that assigned {@code position}
+ * @param incarnation the {@linkplain QualifiedPosition incarnation} that assigned {@code position}
  * @param laggingPartitions partitions that have more records up to {@code position} than were sent
  * @param truncatedPartitions partitions whose next records are gone, and which are no longer followed
  * @param discardedPartitions partitions followed from a position that an accepted rollback has discarded, and no longer followed

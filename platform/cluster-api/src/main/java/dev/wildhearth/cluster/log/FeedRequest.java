@@ -18,5 +18,5 @@ public sealed interface FeedRequest {
 
     /** Begins a connection. The replica serves no partition until its log has reached {@code witness} and agrees. */
     @Tag(3)
-    record ExpectHistory(LogWitness witness) implements FeedRequest {}
+    record ExpectHistory(QualifiedPosition witness) implements FeedRequest {}
 }

@@ -63,7 +63,7 @@ public sealed interface LeaderMessage extends Idempotent {
 
     /** Lets a store detect that the replica that feeds it is behind the leader, and any client that the log was rolled back. */
     @Tag(6)
-    record LeaderPosition(LogWitness witness) implements LeaderMessage {}
+    record LeaderPosition(QualifiedPosition witness) implements LeaderMessage {}
 
     /** Answers {@link LogAdminRequest.AppendMarker} and {@link LogAdminRequest.ChangePartition}. */
     @Tag(7)
@@ -101,7 +101,7 @@ public sealed interface LeaderMessage extends Idempotent {
     @Tag(85)
     record PermitGranted() implements LeaderMessage {}
 
-    /** Carries {@code status} to a worker, with the {@linkplain LogWitness incarnation} that assigned its position. */
+    /** Carries {@code status} to a worker, with the {@linkplain QualifiedPosition incarnation} that assigned its position. */
     @Tag(42)
     record StreamAnswer(StreamStatus status, long incarnation) implements LeaderMessage {}
 }

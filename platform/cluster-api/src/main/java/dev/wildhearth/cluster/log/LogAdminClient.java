@@ -76,10 +76,10 @@ public final class LogAdminClient implements ComparisonLog {
     }
 
     @Override
-    public void reportVerdict(
+    public void reportAssessment(
             int partition, long branchPosition, long markerPosition, Optional<PartitionHistory.StopReason> stopReason) {
         changePartition(
-                partition, new PartitionChange.RecordVerdict(branchPosition, markerPosition, stopReason), _ -> {});
+                partition, new PartitionChange.RecordAssessment(branchPosition, markerPosition, stopReason), _ -> {});
     }
 
     @Override

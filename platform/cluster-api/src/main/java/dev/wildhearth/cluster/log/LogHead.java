@@ -15,7 +15,7 @@ import java.util.List;
 public record LogHead(
         long position,
         long wallClockMillis,
-        List<LogWitness> incarnationStarts,
+        List<QualifiedPosition> incarnationStarts,
         List<RolloutStart> rolloutStarts,
         long worldMillis,
         long clockId) {
@@ -24,24 +24,26 @@ public record LogHead(
     }
 
     /** Requires that the log has reached {@code witnessPosition}. The incarnation is 0 if it is unknown. */
-    public LogWitness createWitness(long witnessPosition) {
-        return new LogWitness(witnessPosition, LogWitness.findIncarnation(incarnationStarts, witnessPosition));
+    public QualifiedPosition createWitness(long witnessPosition) {
+        return new QualifiedPosition(
+                witnessPosition, QualifiedPosition.findIncarnation(incarnationStarts, witnessPosition));
     }
 
     /** Returns {@code candidate}, or the first position after an accepted rollback that has skipped it. */
     public long skipLostPositions(long candidate) {
-        if (createWitness(candidate).incarnation() != LogWitness.LOST_INCARNATION) {
+        if (createWitness(candidate).incarnation() != QualifiedPosition.LOST_INCARNATION) {
             return candidate;
         }
         return incarnationStarts.stream()
-                .filter(start -> start.position() > candidate && start.incarnation() != LogWitness.LOST_INCARNATION)
-                .mapToLong(LogWitness::position)
+                .filter(start ->
+                        start.position() > candidate && start.incarnation() != QualifiedPosition.LOST_INCARNATION)
+                .mapToLong(QualifiedPosition::position)
                 .findFirst()
                 .orElse(candidate);
     }
 
     /** Returns whether {@code witness} is part of this history. With an incarnation of 0, only its position is compared. */
-    public boolean containsWitness(LogWitness witness) {
+    public boolean containsWitness(QualifiedPosition witness) {
         return witness.position() <= position
                 && (witness.incarnation() == 0 || witness.equals(createWitness(witness.position())));
     }

@@ -8,6 +8,6 @@ import java.util.List;
  * @param incarnationStarts the first position of each of the latest incarnations, in ascending order
  * @param rollbackPosition the first position after the last accepted rollback, or 0
  */
-public record LogHistory(List<LogWitness> incarnationStarts, long rollbackPosition) {
+public record LogHistory(List<QualifiedPosition> incarnationStarts, long rollbackPosition) {
     public static final LogHistory UNKNOWN = new LogHistory(List.of(), 0);
 }

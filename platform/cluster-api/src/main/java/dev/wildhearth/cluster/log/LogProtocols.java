@@ -14,10 +14,10 @@ public final class LogProtocols {
     public static final Protocol<ProgressReport, LeaderMessage> PROGRESS =
             Protocol.of("log-progress", 5, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
 
-    public static final Protocol<LogWitness, LeaderMessage> PARTITIONS = Protocol.of(
+    public static final Protocol<QualifiedPosition, LeaderMessage> PARTITIONS = Protocol.of(
             "log-partitions",
             5,
-            LogWitness.class,
+            QualifiedPosition.class,
             LeaderMessage.class,
             Role.WORKER,
             Role.GATEWAY,

@@ -10,9 +10,9 @@ public sealed interface PartitionChange {
     @Tag(1)
     record AppendMarker(boolean evictsFences) implements PartitionChange {}
 
-    /** See {@link ComparisonLog#reportVerdict}. */
+    /** See {@link ComparisonLog#reportAssessment}. */
     @Tag(2)
-    record RecordVerdict(long branchPosition, long markerPosition, Optional<PartitionHistory.StopReason> stopReason)
+    record RecordAssessment(long branchPosition, long markerPosition, Optional<PartitionHistory.StopReason> stopReason)
             implements PartitionChange {}
 
     /** Appends a marker, at which the copy on {@code store} becomes the partition's content. */

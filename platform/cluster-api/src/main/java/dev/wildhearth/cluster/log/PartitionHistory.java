@@ -8,7 +8,7 @@ import java.util.Optional;
  *
  * @param branchPosition the position at which an operator last chose a branch, or 0; a copy with a lower one is not served
  * @param chosenStore the store whose copy was chosen at {@code branchPosition}
- * @param decisionPosition the marker of the last decision; a verdict from an earlier marker is ignored
+ * @param decisionPosition the marker of the last decision; an assessment from an earlier marker is ignored
  * @param stopReason present while no copy is served and the log refuses the partition's edits
  */
 public record PartitionHistory(

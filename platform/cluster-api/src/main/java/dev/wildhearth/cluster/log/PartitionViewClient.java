@@ -9,12 +9,12 @@ import java.util.List;
 
 /** Receives the partition map from the leader, and keeps the last one while there is no leader. */
 public final class PartitionViewClient implements PartitionView {
-    private final LeaderConnection<LogWitness, LeaderMessage> leader;
+    private final LeaderConnection<QualifiedPosition, LeaderMessage> leader;
     private final List<Runnable> listeners = new ArrayList<>();
     private List<PartitionMap.Assignment> assignments = List.of();
     private List<PartitionHistory.Entry> histories = List.of();
     private LogHistory logHistory = LogHistory.UNKNOWN;
-    private LogWitness witness = LogWitness.NONE;
+    private QualifiedPosition witness = QualifiedPosition.NONE;
 
     public PartitionViewClient(NodeContext context) {
         leader = new LeaderConnection<>(
@@ -74,7 +74,7 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     private void handleMessage(LeaderMessage message) {
-        if (message instanceof LeaderMessage.LeaderPosition(LogWitness received)) {
+        if (message instanceof LeaderMessage.LeaderPosition(QualifiedPosition received)) {
             witness = witness.selectLater(received);
         }
         if (message instanceof LeaderMessage.LogHistoryChanged(LogHistory received)) {

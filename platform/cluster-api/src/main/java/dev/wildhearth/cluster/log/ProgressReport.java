@@ -14,7 +14,7 @@ import java.util.Optional;
  */
 public record ProgressReport(
         long epoch,
-        LogWitness witness,
+        QualifiedPosition witness,
         RecoveryState recoveryState,
         boolean isFlushed,
         List<Entry> entries,
@@ -42,19 +42,19 @@ public record ProgressReport(
     public record Entry(int partition, Kind kind, long position) {}
 
     /** Returns the store's history up to {@code position} at most, unless the store no longer knows that incarnation. */
-    public Optional<LogWitness> findWitnessAt(long position) {
+    public Optional<QualifiedPosition> findWitnessAt(long position) {
         if (witness.position() <= position) {
             // A witness file that is lost or lags says nothing about copies that are ahead of it.
             return Optional.of(witness).filter(_ -> getLastPosition() <= position);
         }
-        List<LogWitness> starts = recoveryState.incarnationStarts();
+        List<QualifiedPosition> starts = recoveryState.incarnationStarts();
         boolean isTruncated = starts.isEmpty()
                 || (starts.size() == RecoveryState.MAX_INCARNATION_COUNT
                         && starts.getFirst().position() > position);
-        long incarnation = LogWitness.findIncarnation(starts, position);
-        return isTruncated || incarnation == LogWitness.LOST_INCARNATION
+        long incarnation = QualifiedPosition.findIncarnation(starts, position);
+        return isTruncated || incarnation == QualifiedPosition.LOST_INCARNATION
                 ? Optional.empty()
-                : Optional.of(new LogWitness(position, incarnation));
+                : Optional.of(new QualifiedPosition(position, incarnation));
     }
 
     /** Returns the highest position that the store knows to be committed. */

@@ -87,7 +87,7 @@ final class ProgressReporter {
     }
 
     private void handleMessage(LeaderMessage message) {
-        if (message instanceof LeaderMessage.LeaderPosition(LogWitness witness)) {
+        if (message instanceof LeaderMessage.LeaderPosition(QualifiedPosition witness)) {
             leaderPosition = witness.position();
         }
     }

@@ -234,7 +234,7 @@ public final class RecordFeedClient implements RecordFeed {
     /** The incarnations also show a rollback whose record the log has lost in a later one. */
     private void cancelDiscardedHistories(RecoveryState state) {
         for (Subscription subscription : new ArrayList<>(subscriptions.values())) {
-            if (LogWitness.isDiscardedPosition(state.incarnationStarts(), subscription.position)) {
+            if (QualifiedPosition.isDiscardedPosition(state.incarnationStarts(), subscription.position)) {
                 discardHistory(subscription.partition);
             }
         }
@@ -277,7 +277,7 @@ public final class RecordFeedClient implements RecordFeed {
 
             replicaPosition = OptionalLong.of(message.position());
             highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
-            witnessFile.advanceWitness(new LogWitness(message.position(), message.incarnation()));
+            witnessFile.advanceWitness(new QualifiedPosition(message.position(), message.incarnation()));
             message.recoveryState().ifPresent(state -> {
                 witnessFile.advanceRecoveryState(state);
                 cancelDiscardedHistories(state);

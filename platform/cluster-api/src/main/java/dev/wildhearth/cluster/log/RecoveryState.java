@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param incarnationStarts the first position of each of the latest incarnations, in ascending order
  */
-public record RecoveryState(List<LogWitness> incarnationStarts, LockWitness lockWitness) {
+public record RecoveryState(List<QualifiedPosition> incarnationStarts, LockWitness lockWitness) {
     public static final RecoveryState NONE = new RecoveryState(List.of(), LockWitness.NONE);
 
     /** With this many incarnations, a store's copy fits in one 4 KiB page. */

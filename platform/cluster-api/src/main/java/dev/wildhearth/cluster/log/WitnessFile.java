@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The latest {@link LogWitness} and {@link RecoveryState} that a store has received, which reach its disk within
+ * The latest {@link QualifiedPosition} and {@link RecoveryState} that a store has received, which reach its disk within
  * {@link #WRITE_INTERVAL}. An old, missing or damaged file only shortens the history that the store can report, so errors
  * do not stop the store.
  */
@@ -32,8 +32,8 @@ final class WitnessFile {
     private static final int MAX_FILE_BYTES = 4096;
     private static final Codec<RecoveryState> STATE_CODEC = Codecs.derive(RecoveryState.class);
 
-    private record Contents(LogWitness witness, RecoveryState state) {
-        static final Contents NONE = new Contents(LogWitness.NONE, RecoveryState.NONE);
+    private record Contents(QualifiedPosition witness, RecoveryState state) {
+        static final Contents NONE = new Contents(QualifiedPosition.NONE, RecoveryState.NONE);
     }
 
     private final NodeContext context;
@@ -51,7 +51,7 @@ final class WitnessFile {
         }
     }
 
-    LogWitness getWitness() {
+    QualifiedPosition getWitness() {
         return contents.witness();
     }
 
@@ -59,7 +59,7 @@ final class WitnessFile {
         return contents.state();
     }
 
-    void advanceWitness(LogWitness received) {
+    void advanceWitness(QualifiedPosition received) {
         if (received.position() > getWitness().position()) {
             contents = new Contents(received, contents.state());
             scheduleWrite();
@@ -131,7 +131,7 @@ final class WitnessFile {
         ByteBuffer header = ByteBuffer.wrap(bytes);
         int formatVersion = Math.clamp(header.getInt(), 1, FORMAT_VERSION);
         var stored = new Contents(
-                new LogWitness(header.getLong(), header.getLong()),
+                new QualifiedPosition(header.getLong(), header.getLong()),
                 formatVersion == 1
                         ? RecoveryState.NONE
                         : STATE_CODEC.read(new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES)));

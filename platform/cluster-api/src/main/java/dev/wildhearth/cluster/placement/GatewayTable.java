@@ -26,10 +26,10 @@ public final class GatewayTable {
     }
 
     /** Returns the gateway for a player in {@code slot}, unless that gateway's share excludes the player. */
-    public Optional<NodeId> findHome(int slot, long playerId) {
+    public Optional<NodeId> findPreferredNode(int slot, long playerId) {
         List<NodeId> crowdGateways = crowdGatewaysBySlot.get(slot);
         int homeIndex = crowdGateways == null
-                ? homes.findHome(workers.computeGatewayKey(slot))
+                ? homes.findPreferredNode(workers.computeGatewayKey(slot))
                 : Collections.max(crowdGateways, rankGateways(playerId)).index();
         return Optional.ofNullable(sharesByIndex.get(homeIndex))
                 .filter(share -> Shares.computePiece(playerId) < share.share())

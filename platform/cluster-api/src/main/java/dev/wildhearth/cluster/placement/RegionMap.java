@@ -18,7 +18,7 @@ public final class RegionMap {
     }
 
     /** Returns the index of the node that is the home of {@code key}. */
-    public int findHome(long key) {
+    public int findPreferredNode(long key) {
         int index = Arrays.binarySearch(startKeys, key);
         return nodeIndexes[index >= 0 ? index : -index - 2];
     }

@@ -56,7 +56,7 @@ public final class WorkerTable {
      * players of few workers however scattered their regions are, and a worker's failure moves no player.
      */
     public long computeGatewayKey(int slot) {
-        return computeGatewayKey(Math.max(0, homes.findHome(slot)), slot);
+        return computeGatewayKey(Math.max(0, homes.findPreferredNode(slot)), slot);
     }
 
     public static long computeGatewayKey(int workerIndex, int slot) {
@@ -75,7 +75,7 @@ public final class WorkerTable {
         if (liveWorkers.isEmpty()) {
             return Optional.empty();
         }
-        int homeIndex = homes.findHome(slot);
+        int homeIndex = homes.findPreferredNode(slot);
         int piece = Shares.computePiece(slot);
         WorkerSession home = sessionsByIndex.get(homeIndex);
         return Optional.of(
@@ -104,8 +104,8 @@ public final class WorkerTable {
 
     /** Returns whether the whole region of {@code slot} is served by the same home in both tables. */
     boolean keepsOwner(int slot, WorkerTable previous) {
-        int homeIndex = homes.findHome(slot);
-        return homeIndex == previous.homes.findHome(slot)
+        int homeIndex = homes.findPreferredNode(slot);
+        return homeIndex == previous.homes.findPreferredNode(slot)
                 && hasFullShare(homeIndex)
                 && previous.hasFullShare(homeIndex);
     }

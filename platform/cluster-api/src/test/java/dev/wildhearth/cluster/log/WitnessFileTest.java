@@ -30,7 +30,7 @@ class WitnessFileTest {
             file.write(0, bytes.putInt((int) checksum.getValue()).flip());
         }
 
-        assertThat(new WitnessFile(context).getWitness()).isEqualTo(new LogWitness(70, -5));
+        assertThat(new WitnessFile(context).getWitness()).isEqualTo(new QualifiedPosition(70, -5));
     }
 
     @Test
@@ -45,7 +45,7 @@ class WitnessFileTest {
                 max);
         var file = new WitnessFile(context);
         for (int startCount : List.of(RecoveryState.MAX_INCARNATION_COUNT, 1)) {
-            var state = new RecoveryState(Collections.nCopies(startCount, new LogWitness(max, -1)), lockWitness);
+            var state = new RecoveryState(Collections.nCopies(startCount, new QualifiedPosition(max, -1)), lockWitness);
 
             file.advanceRecoveryState(state);
             simulation.runFor(Duration.ofSeconds(1));

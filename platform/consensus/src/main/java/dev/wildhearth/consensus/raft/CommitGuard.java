@@ -16,15 +16,15 @@ record CommitGuard(RaftContext raft) {
     /** Returns a description of how {@code request} of the current term contradicts the committed entries, if it does. */
     Optional<String> findConflict(RaftRequest.Body request) {
         long commitIndex = raft.store().getCommitIndex();
-        var committed = new LogPosition(
-                commitIndex, raft.core().findEntryTerm(commitIndex).orElse(0));
+        var committed =
+                new EntryId(commitIndex, raft.core().findEntryTerm(commitIndex).orElse(0));
         boolean hasConflict = switch (request) {
             case RaftRequest.Heartbeat heartbeat ->
                 committed.term() < raft.core().getTerm() && committed.index() >= heartbeat.termFirstIndex();
             case RaftRequest.Append append -> contradictsLog(append, committed);
             case RaftRequest.InstallSnapshot install ->
                 contradictsLog(
-                        new LogPosition(
+                        new EntryId(
                                 install.metadata().index(), install.metadata().term()),
                         committed);
             default -> false;
@@ -36,9 +36,9 @@ record CommitGuard(RaftContext raft) {
                 : Optional.empty();
     }
 
-    private boolean contradictsLog(RaftRequest.Append append, LogPosition committed) {
+    private boolean contradictsLog(RaftRequest.Append append, EntryId committed) {
         for (LogRecord.Entry entry : append.entries()) {
-            if (contradictsLog(new LogPosition(entry.index(), entry.term()), committed)) {
+            if (contradictsLog(new EntryId(entry.index(), entry.term()), committed)) {
                 return true;
             }
         }
@@ -46,7 +46,7 @@ record CommitGuard(RaftContext raft) {
     }
 
     /** Terms never decrease along a log, which also bounds those of compacted and of later entries. */
-    private boolean contradictsLog(LogPosition leaderEntry, LogPosition committed) {
+    private boolean contradictsLog(EntryId leaderEntry, EntryId committed) {
         if (leaderEntry.index() > committed.index()) {
             return leaderEntry.term() < committed.term();
         }

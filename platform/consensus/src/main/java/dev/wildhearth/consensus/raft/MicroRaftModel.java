@@ -196,7 +196,7 @@ final class MicroRaftModel {
             entries.add(toEntry(request.getLogEntries().get(entries.size())));
             sizeBytes += entries.getLast().operation().getSizeBytes();
         }
-        var previousEntry = new LogPosition(request.getPreviousLogIndex(), request.getPreviousLogTerm());
+        var previousEntry = new EntryId(request.getPreviousLogIndex(), request.getPreviousLogTerm());
         return new RaftRequest.Append(
                 request.getFlowControlSequenceNumber(), previousEntry, request.getCommitIndex(), entries);
     }

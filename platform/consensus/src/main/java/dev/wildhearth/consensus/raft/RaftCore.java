@@ -170,8 +170,8 @@ final class RaftCore {
         return log.lastLogOrSnapshotIndex();
     }
 
-    LogPosition getLastPosition() {
-        return new LogPosition(getLastIndex(), log.lastLogOrSnapshotTerm());
+    EntryId getLastPosition() {
+        return new EntryId(getLastIndex(), log.lastLogOrSnapshotTerm());
     }
 
     boolean containsEntry(long index) {
@@ -197,12 +197,12 @@ final class RaftCore {
     }
 
     /** Returns the last local position at which this log can match a log that contains {@code remoteEntry}. */
-    LogPosition findPossibleMatch(LogPosition remoteEntry) {
+    EntryId findPossibleMatch(EntryId remoteEntry) {
         long index = Math.min(remoteEntry.index(), getLastIndex());
         while (containsEntry(index) && getEntry(index).term() > remoteEntry.term()) {
             index--;
         }
-        return new LogPosition(index, containsEntry(index) ? getEntry(index).term() : remoteEntry.term());
+        return new EntryId(index, containsEntry(index) ? getEntry(index).term() : remoteEntry.term());
     }
 
     void becomeFollower(int term, Optional<NodeId> leader) {

@@ -12,10 +12,10 @@ record RaftRequest(int term, Body body) {
 
     /** Asks whether the receiver would vote for the sender in the next term. It binds neither side. */
     @Tag(1)
-    record PreVote(LogPosition lastEntry) implements Body {}
+    record PreVote(EntryId lastEntry) implements Body {}
 
     @Tag(2)
-    record Vote(LogPosition lastEntry) implements Body {}
+    record Vote(EntryId lastEntry) implements Body {}
 
     /** Tells an up-to-date follower to start an election without a pre-vote. */
     @Tag(3)
@@ -32,7 +32,7 @@ record RaftRequest(int term, Body body) {
 
     /** With {@code sequence == 0} the request only announces {@code commitIndex}, and is not answered. */
     @Tag(5)
-    record Append(long sequence, LogPosition previousEntry, long commitIndex, List<LogRecord.Entry> entries)
+    record Append(long sequence, EntryId previousEntry, long commitIndex, List<LogRecord.Entry> entries)
             implements Body {}
 
     /** Offers a snapshot, or carries the part that the follower asked for. */

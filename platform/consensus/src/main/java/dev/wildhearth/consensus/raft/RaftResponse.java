@@ -43,7 +43,7 @@ record RaftResponse(int term, VoterStatus status, Body body) {
 
     /** The sender's log differs from the leader's everywhere after {@code hint}. */
     @Tag(6)
-    record AppendRejected(long sequence, LogPosition hint) implements Body {}
+    record AppendRejected(long sequence, EntryId hint) implements Body {}
 
     @Tag(7)
     record SnapshotPartNeeded(long sequence, long snapshotIndex, int partIndex) implements Body {}

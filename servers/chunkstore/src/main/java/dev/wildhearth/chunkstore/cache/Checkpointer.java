@@ -40,7 +40,7 @@ public final class Checkpointer implements PartitionTable.Listener {
     private static final long BUSY_RECORD_BYTES_PER_ROW_BYTE = 2;
 
     private static final Duration FINAL_FLUSH_POLL_INTERVAL = Duration.ofMillis(10);
-    private static final String PROBE_FILE = "write-probe";
+    private static final String WRITE_TEST_FILE = "write-probe";
 
     private final StoreContext context;
     private final ResourceCache cache;
@@ -237,7 +237,7 @@ public final class Checkpointer implements PartitionTable.Listener {
 
     /** Runs on the writing thread. Returns the tasks that pass snapshots to their consumers. */
     private List<Runnable> writeCheckpoints(RowStore rows, List<Checkpoint> checkpoints) throws IOException {
-        probeDisk();
+        testDiskWrite();
         List<RowChange> changes = checkpoints.stream()
                 .flatMap(checkpoint -> checkpoint.listChanges().stream())
                 .toList();
@@ -255,8 +255,8 @@ public final class Checkpointer implements PartitionTable.Listener {
     }
 
     /** The database bypasses {@link Disk}, so this write is what subjects a flush to that disk's delays and errors. */
-    private void probeDisk() throws IOException {
-        try (Disk.File file = context.node().disk().openFile(PROBE_FILE)) {
+    private void testDiskWrite() throws IOException {
+        try (Disk.File file = context.node().disk().openFile(WRITE_TEST_FILE)) {
             file.truncate(0);
             file.write(0, ByteBuffer.allocate(1));
             file.sync();

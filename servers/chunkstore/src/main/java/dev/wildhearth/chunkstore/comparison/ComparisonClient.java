@@ -23,7 +23,7 @@ public final class ComparisonClient {
     /** The peers whose last request failed. Only a background request waits for them, until one is answered. */
     private final Set<NodeId> silentPeers = new HashSet<>();
 
-    private final Set<NodeId> probedPeers = new HashSet<>();
+    private final Set<NodeId> checkedPeers = new HashSet<>();
 
     public ComparisonClient(NodeContext node) {
         this.node = node;
@@ -43,7 +43,7 @@ public final class ComparisonClient {
                 }
             };
             if (silentPeers.contains(peer)) {
-                probePeer(peer, request.partition());
+                checkPeerAvailability(peer, request.partition());
                 node.loop().execute(() -> onResponse.accept(new ComparisonProtocol.Unavailable()));
             } else {
                 sendRequest(peer, request, onResponse);
@@ -51,9 +51,9 @@ public final class ComparisonClient {
         }
     }
 
-    private void probePeer(NodeId peer, int partition) {
-        if (probedPeers.add(peer)) {
-            sendRequest(peer, new ComparisonProtocol.Probe(partition), _ -> probedPeers.remove(peer));
+    private void checkPeerAvailability(NodeId peer, int partition) {
+        if (checkedPeers.add(peer)) {
+            sendRequest(peer, new ComparisonProtocol.CheckAvailability(partition), _ -> checkedPeers.remove(peer));
         }
     }
 

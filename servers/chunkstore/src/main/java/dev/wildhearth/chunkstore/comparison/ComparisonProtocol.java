@@ -27,7 +27,7 @@ public final class ComparisonProtocol {
 
     /** Asks for {@link Available}. */
     @Tag(1)
-    public record Probe(int partition) implements Request {}
+    public record CheckAvailability(int partition) implements Request {}
 
     /** Makes the peer take part in {@code round}, and asks for its result. */
     @Tag(2)
@@ -37,7 +37,7 @@ public final class ComparisonProtocol {
     @Tag(3)
     public record Confirm(int partition, long afterPosition) implements Request {}
 
-    /** A {@link Probe} that also adds the sender to the peer's {@link WitnessTable}. */
+    /** A {@link CheckAvailability} that also adds the sender to the peer's {@link FormerHolderTable}. */
     @Tag(60)
     public record Offer(int partition) implements Request {}
 

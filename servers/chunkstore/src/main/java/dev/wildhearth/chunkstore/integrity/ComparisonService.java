@@ -6,7 +6,7 @@ import dev.wildhearth.chunkstore.cache.SnapshotRegistry;
 import dev.wildhearth.chunkstore.comparison.ComparisonClient;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol.Response;
-import dev.wildhearth.chunkstore.comparison.WitnessTable;
+import dev.wildhearth.chunkstore.comparison.FormerHolderTable;
 import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
@@ -55,7 +55,7 @@ public final class ComparisonService implements PartitionTable.Listener {
                 ComparisonProtocol.PROTOCOL,
                 (peer, request, responder) -> responder.accept(handleRequest(peer, request)));
         context.getLoop().scheduleRepeating(CHECK_INTERVAL, this::startRounds);
-        context.getLoop().scheduleRepeating(WitnessTable.OFFER_INTERVAL, this::offerCopies);
+        context.getLoop().scheduleRepeating(FormerHolderTable.OFFER_INTERVAL, this::offerCopies);
     }
 
     /** Asks for a comparison after {@code position} of this store's copy of {@code index}, and returns its progress. */
@@ -137,7 +137,7 @@ public final class ComparisonService implements PartitionTable.Listener {
 
     private void offerCopies() {
         for (Partition partition : context.partitions().getAll()) {
-            if (partition.isWitness() && partition.isCaughtUp) {
+            if (partition.isFormerHolder() && partition.isCaughtUp) {
                 shared.client()
                         .sendRequests(
                                 context.listComparedPeers(partition.index),
@@ -149,7 +149,7 @@ public final class ComparisonService implements PartitionTable.Listener {
 
     private Response handleRequest(NodeId peer, ComparisonProtocol.Request request) {
         if (request instanceof ComparisonProtocol.Offer(int partition)) {
-            context.witnesses().recordOffer(partition, peer);
+            context.formerHolders().recordOffer(partition, peer);
         }
         CopyComparer comparer = comparers.get(request.partition());
         if (comparer != null) {

@@ -5,8 +5,8 @@ import dev.wildhearth.chunkstore.comparison.ComparisonClient;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol.Response;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol.Round;
+import dev.wildhearth.chunkstore.comparison.CopyAssessment;
 import dev.wildhearth.chunkstore.comparison.CopyReport;
-import dev.wildhearth.chunkstore.comparison.CopyVerdict;
 import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.partition.StoreContext;
 import dev.wildhearth.cluster.log.ComparisonLog;
@@ -43,7 +43,8 @@ final class CopyComparer implements ComparisonRound.Listener {
         URGENT
     }
 
-    private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long AVAILABILITY_CHECK_INTERVAL_NANOS =
+            Duration.ofSeconds(1).toNanos();
     private static final long ROUTINE_RETRY_DELAY_NANOS = Duration.ofMinutes(10).toNanos();
 
     final Partition partition;
@@ -60,7 +61,7 @@ final class CopyComparer implements ComparisonRound.Listener {
     /** A round with a later marker has been asked for, unless this is negative. */
     private long requestedPosition = -1;
 
-    /** The marker of the last round that reached a verdict. */
+    /** The marker of the last round that reached an assessment. */
     private long judgedPosition;
 
     /** The marker at which the partition's fences were evicted while this copy was distrusted, or 0. */
@@ -70,7 +71,7 @@ final class CopyComparer implements ComparisonRound.Listener {
     private long stalledPosition;
 
     private long adoptedBranchPosition;
-    private long nextProbeNanos;
+    private long nextAvailabilityCheckNanos;
     private long nextRoutineNanos;
     private Need startingNeed = Need.NONE;
     private boolean lacksPeers;
@@ -79,8 +80,8 @@ final class CopyComparer implements ComparisonRound.Listener {
         this.shared = shared;
         this.partition = partition;
         context = shared.context();
-        nextProbeNanos = context.getLoop().getMonotonicNanos();
-        nextRoutineNanos = nextProbeNanos;
+        nextAvailabilityCheckNanos = context.getLoop().getMonotonicNanos();
+        nextRoutineNanos = nextAvailabilityCheckNanos;
     }
 
     /** Asks for a round whose marker is after {@code position}, unless there has been one. */
@@ -112,7 +113,7 @@ final class CopyComparer implements ComparisonRound.Listener {
         return round.round.isRoutine() ? Need.ROUTINE : Need.URGENT;
     }
 
-    /** Returns whether no round after {@code position} can reach a verdict until another store returns. */
+    /** Returns whether no round after {@code position} can reach an assessment until another store returns. */
     boolean isWaitingForPeers(long position) {
         return getActivity() == Need.NONE && (lacksPeers || (judgedPosition > position && lastAvailability != null));
     }
@@ -144,7 +145,7 @@ final class CopyComparer implements ComparisonRound.Listener {
         long nowNanos = context.getLoop().getMonotonicNanos();
         if (startingNeed != Need.NONE
                 || getActivity() == Need.URGENT
-                || nowNanos < nextProbeNanos
+                || nowNanos < nextAvailabilityCheckNanos
                 || hasStorageProblem()) {
             return Need.NONE;
         }
@@ -160,8 +161,8 @@ final class CopyComparer implements ComparisonRound.Listener {
     /** Asks the peers whether they could take part, and starts a round if it could decide anything. */
     void startRound(Need need) {
         startingNeed = need;
-        var probe = new ComparisonProtocol.Probe(partition.index);
-        shared.client().sendRequests(context.listComparedPeers(partition.index), probe, availability -> {
+        var availabilityCheck = new ComparisonProtocol.CheckAvailability(partition.index);
+        shared.client().sendRequests(context.listComparedPeers(partition.index), availabilityCheck, availability -> {
             lacksPeers = countResponses(availability, ComparisonProtocol.Available.class) == 0
                     && countResponses(availability, ComparisonProtocol.Unavailable.class) > 0;
             boolean isRunning = round != null && round.isActive() && (need == Need.ROUTINE || !round.round.isRoutine());
@@ -170,7 +171,7 @@ final class CopyComparer implements ComparisonRound.Listener {
                     || isRunning
                     || !(need == Need.ROUTINE || isRequested() || hasNews(availability))) {
                 startingNeed = Need.NONE;
-                nextProbeNanos = context.getLoop().getMonotonicNanos() + PROBE_INTERVAL_NANOS;
+                nextAvailabilityCheckNanos = context.getLoop().getMonotonicNanos() + AVAILABILITY_CHECK_INTERVAL_NANOS;
             } else {
                 partition.isProvisional &= !hasIndependentPeer(availability);
                 appendMarker(need);
@@ -183,7 +184,7 @@ final class CopyComparer implements ComparisonRound.Listener {
             return new ComparisonProtocol.Unavailable();
         }
         return switch (request) {
-            case ComparisonProtocol.Probe _, ComparisonProtocol.Offer _ ->
+            case ComparisonProtocol.CheckAvailability _, ComparisonProtocol.Offer _ ->
                 partition.isCaughtUp
                         ? new ComparisonProtocol.Available(getOrigin(), partition.status.branchPosition())
                         : new ComparisonProtocol.Unavailable();
@@ -216,7 +217,7 @@ final class CopyComparer implements ComparisonRound.Listener {
         cancelRound();
         // A report from before an adoption of a branch describes another copy.
         if (ownReport.isEmpty() || ownReport.get().branchPosition() != partition.status.branchPosition()) {
-            nextProbeNanos = context.getLoop().getMonotonicNanos() + PROBE_INTERVAL_NANOS;
+            nextAvailabilityCheckNanos = context.getLoop().getMonotonicNanos() + AVAILABILITY_CHECK_INTERVAL_NANOS;
             return;
         }
         var peerReports = new ArrayList<CopyReport>();
@@ -228,17 +229,17 @@ final class CopyComparer implements ComparisonRound.Listener {
             }
         });
         // A copy under suspicion does not become trusted because the copies that could contradict it are damaged.
-        boolean lacksWitness = peerReports.isEmpty()
+        boolean lacksFormerHolder = peerReports.isEmpty()
                 && !partition.status.isServable()
                 && peerResponses.containsValue(new ComparisonProtocol.NoCopy(true));
-        CopyVerdict verdict = CopyVerdict.judgeCopy(
+        CopyAssessment assessment = CopyAssessment.judgeCopy(
                 ownReport.get(),
                 peerReports,
                 partition.history.branchPosition(),
-                lacksWitness || countResponses(peerResponses, ComparisonProtocol.Unavailable.class) > 0);
+                lacksFormerHolder || countResponses(peerResponses, ComparisonProtocol.Unavailable.class) > 0);
         shared.finishedRounds().increment();
         boolean hasEvictedFences = evictionPosition > 0 && evictionPosition <= position;
-        boolean isFinal = shared.trust().applyVerdict(partition, finishedRound, verdict, hasEvictedFences);
+        boolean isFinal = shared.trust().applyAssessment(partition, finishedRound, assessment, hasEvictedFences);
         boolean hasLaterConflict = !ownReport.get().hasConflict() && !partition.conflicts.isEmpty();
         lastAvailability = isFinal && !hasLaterConflict ? availability : null;
         evictionPosition = partition.isTrusted() ? 0 : evictionPosition;

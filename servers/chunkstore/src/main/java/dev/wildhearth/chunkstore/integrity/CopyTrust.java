@@ -1,8 +1,8 @@
 package dev.wildhearth.chunkstore.integrity;
 
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol.Round;
+import dev.wildhearth.chunkstore.comparison.CopyAssessment;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
-import dev.wildhearth.chunkstore.comparison.CopyVerdict;
 import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes how far copies are trusted, because of conflicts, verdicts and the operator's choices. Each change is
+ * Changes how far copies are trusted, because of conflicts, assessments and the operator's choices. Each change is
  * written before any later flush of its partition.
  */
 public final class CopyTrust implements PartitionTable.Listener {
@@ -84,18 +84,18 @@ public final class CopyTrust implements PartitionTable.Listener {
     }
 
     /**
-     * Acts on the verdict of {@code round}.
+     * Acts on the assessment of {@code round}.
      *
      * @param hasEvictedFences whether no worker can write after the marker what it has read from this copy
-     * @return false if a further round must confirm the verdict
+     * @return false if a further round must confirm the assessment
      */
-    boolean applyVerdict(Partition partition, Round round, CopyVerdict verdict, boolean hasEvictedFences) {
+    boolean applyAssessment(Partition partition, Round round, CopyAssessment assessment, boolean hasEvictedFences) {
         long position = round.markerPosition();
-        switch (verdict) {
+        switch (assessment) {
             case MATCHED -> {
                 setStatus(partition, createVerifiedStatus(partition.status.branchPosition(), position), false);
                 if (partition.history.isStopped() && partition.conflicts.isEmpty()) {
-                    reportVerdict(partition, position, Optional.empty());
+                    reportAssessment(partition, position, Optional.empty());
                 }
             }
             case MATCHED_ORIGIN -> {
@@ -121,7 +121,7 @@ public final class CopyTrust implements PartitionTable.Listener {
                 }
                 // The decision makes gateways replace what they may have loaded from this copy.
                 if (!partition.history.isStopped()) {
-                    reportVerdict(partition, position, Optional.empty());
+                    reportAssessment(partition, position, Optional.empty());
                 }
                 replacedCopies.increment();
                 replacedPositions[partition.index] = position;
@@ -136,11 +136,11 @@ public final class CopyTrust implements PartitionTable.Listener {
                 if (!round.isExact()) {
                     return false;
                 }
-                reportVerdict(partition, position, Optional.of(StopReason.NO_AGREEMENT));
+                reportAssessment(partition, position, Optional.of(StopReason.NO_AGREEMENT));
             }
             case FORKED -> {
                 suspectCopy(partition, position);
-                reportVerdict(partition, position, Optional.of(StopReason.FORKED));
+                reportAssessment(partition, position, Optional.of(StopReason.FORKED));
             }
             case UNDECIDED -> {}
         }
@@ -157,7 +157,8 @@ public final class CopyTrust implements PartitionTable.Listener {
         setStatus(partition, createVerifiedStatus(position, position), true);
         // With the old conflicts still on disk, a restart would skip deltas that follow the resumption.
         context.storage()
-                .submitCommand(_ -> {}, () -> log.reportVerdict(partition.index, position, position, Optional.empty()));
+                .submitCommand(
+                        _ -> {}, () -> log.reportAssessment(partition.index, position, position, Optional.empty()));
     }
 
     /** Starts the interval until the first routine comparison of a copy that has had none. */
@@ -194,8 +195,8 @@ public final class CopyTrust implements PartitionTable.Listener {
         }
     }
 
-    private void reportVerdict(Partition partition, long markerPosition, Optional<StopReason> stopReason) {
-        log.reportVerdict(partition.index, partition.status.branchPosition(), markerPosition, stopReason);
+    private void reportAssessment(Partition partition, long markerPosition, Optional<StopReason> stopReason) {
+        log.reportAssessment(partition.index, partition.status.branchPosition(), markerPosition, stopReason);
     }
 
     private void setStatus(Partition partition, CopyStatus status, boolean clearsConflicts) {

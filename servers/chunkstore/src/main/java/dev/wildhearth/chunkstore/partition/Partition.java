@@ -135,13 +135,13 @@ public final class Partition {
     }
 
     /** Returns whether the copy is no longer assigned, but may be needed to decide a dispute or to repair its losers. */
-    public boolean isWitness() {
+    public boolean isFormerHolder() {
         return !isAssigned && history.decisionPosition() > 0;
     }
 
     /** Returns whether the copy keeps up with the log in order to take part in comparisons. */
     public boolean hasVote() {
-        return isAssigned || isWitness();
+        return isAssigned || isFormerHolder();
     }
 
     /** Returns whether nothing suggests that the copy's content is wrong. */

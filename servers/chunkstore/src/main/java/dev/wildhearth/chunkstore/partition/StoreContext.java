@@ -1,7 +1,7 @@
 package dev.wildhearth.chunkstore.partition;
 
 import dev.wildhearth.chunkstore.ChunkStoreSettings;
-import dev.wildhearth.chunkstore.comparison.WitnessTable;
+import dev.wildhearth.chunkstore.comparison.FormerHolderTable;
 import dev.wildhearth.chunkstore.storage.Storage;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.runtime.EventLoop;
@@ -20,7 +20,7 @@ public record StoreContext(
         PartitionView partitionView,
         Storage storage,
         PartitionTable partitions,
-        WitnessTable witnesses) {
+        FormerHolderTable formerHolders) {
     public EventLoop getLoop() {
         return node.loop();
     }
@@ -58,12 +58,12 @@ public record StoreContext(
                 .toList();
     }
 
-    /** Returns the other stores that serve or join {@code partition}, and its witnesses. */
+    /** Returns the other stores that serve or join {@code partition}, and its former holders. */
     public List<NodeId> listComparedPeers(int partition) {
         return Stream.of(
                         getPeers(partition),
                         partitionView.getJoiningStores(partition),
-                        witnesses.listWitnesses(partition))
+                        formerHolders.listFormerHolders(partition))
                 .flatMap(List::stream)
                 .filter(store -> !store.equals(node.nodeId()))
                 .distinct()

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** A {@link RowStore} on RocksDB. It manages the database's life cycle and classifies its errors. */
 public final class RocksRowStore implements RowStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksRowStore.class);
-    private static final String PROBE_FILE_NAME = "write-probe";
+    private static final String WRITE_TEST_FILE_NAME = "write-probe";
 
     private interface Query<T> {
         T runOn(RocksDatabase database) throws RocksDBException, IOException;
@@ -323,7 +323,7 @@ public final class RocksRowStore implements RowStore {
                     .formatted(getFreeDiskBytes(), computeRecoveryBytes()));
         }
         Files.write(
-                databaseDirectory.resolve(PROBE_FILE_NAME),
+                databaseDirectory.resolve(WRITE_TEST_FILE_NAME),
                 new byte[1],
                 StandardOpenOption.CREATE,
                 StandardOpenOption.SYNC,

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Estimates a link's rate, and its round trip without a queue, from the times of receipts.
  *
- * <p>All bytes from the start of any earlier flush up to a probe have passed the link's bottleneck between that flush
- * and one base round trip before the receipt. Each earlier flush therefore gives a lower bound on the rate. If the probe
+ * <p>All bytes from the start of any earlier flush up to a receipt request have passed the link's bottleneck between that flush
+ * and one base round trip before the receipt. Each earlier flush therefore gives a lower bound on the rate. If the receipt request
  * waited in a queue, the link was busy since one of those flushes, and the highest bound is the rate itself.
  */
 final class LinkEstimator {
@@ -41,12 +41,12 @@ final class LinkEstimator {
 
     private record Receipt(long offset, long arrivalNanos) {}
 
-    /** The latest probes that were answered. */
-    private final ArrayDeque<Probe> history = new ArrayDeque<>(MAX_HISTORY_SIZE);
+    /** The latest receipt requests that were answered. */
+    private final ArrayDeque<ReceiptRequest> history = new ArrayDeque<>(MAX_HISTORY_SIZE);
 
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
 
-    /** What limited flushes have delivered since a probe last met a queue. */
+    /** What limited flushes have delivered since a receipt request last met a queue. */
     private long unqueuedBytes;
 
     private boolean hasMetQueue;
@@ -73,7 +73,7 @@ final class LinkEstimator {
         return computeBytes(baseRoundTripNanos + TARGET_QUEUE_NANOS);
     }
 
-    /** Returns whether a probe through an empty queue is needed. */
+    /** Returns whether a receipt request through an empty queue is needed. */
     boolean isBaseRoundTripStale() {
         return isBaseRoundTripStale;
     }
@@ -82,10 +82,10 @@ final class LinkEstimator {
         bytesPerSecond = Math.min(bytesPerSecond, maxBytesPerSecond);
     }
 
-    /** Records the receipt for {@code probe}, which had nothing ahead of it if its flush is empty. */
-    void recordReceipt(Probe probe, long nowNanos) {
-        long roundTripNanos = nowNanos - probe.sendNanos();
-        if (probe.getFlushBytes() == 0 && isBaseRoundTripStale) {
+    /** Records the receipt for {@code receiptRequest}, which had nothing ahead of it if its flush is empty. */
+    void recordReceipt(ReceiptRequest receiptRequest, long nowNanos) {
+        long roundTripNanos = nowNanos - receiptRequest.sendNanos();
+        if (receiptRequest.getFlushBytes() == 0 && isBaseRoundTripStale) {
             baseRoundTripNanos = roundTripNanos;
         }
         long queueNanos = roundTripNanos - baseRoundTripNanos;
@@ -95,37 +95,37 @@ final class LinkEstimator {
         }
         isBaseRoundTripStale =
                 queueNanos > TARGET_QUEUE_NANOS && nowNanos - baseConfirmationNanos > BASE_ROUND_TRIP_LIFETIME_NANOS;
-        // If the base round trip has just dropped by much, the queue that this probe met is unknown.
-        if (probe.getFlushBytes() > 0 && queueNanos > -TARGET_QUEUE_NANOS) {
-            updateRate(probe, queueNanos, nowNanos);
+        // If the base round trip has just dropped by much, the queue that this receipt request met is unknown.
+        if (receiptRequest.getFlushBytes() > 0 && queueNanos > -TARGET_QUEUE_NANOS) {
+            updateRate(receiptRequest, queueNanos, nowNanos);
         }
     }
 
-    private void updateRate(Probe probe, long queueNanos, long nowNanos) {
+    private void updateRate(ReceiptRequest receiptRequest, long queueNanos, long nowNanos) {
         if (history.size() == MAX_HISTORY_SIZE) {
             history.removeFirst();
         }
-        history.addLast(probe);
+        history.addLast(receiptRequest);
         double provenRate = 0;
-        for (Probe earlier : history) {
+        for (ReceiptRequest earlier : history) {
             long transmissionNanos = nowNanos - baseRoundTripNanos - earlier.sendNanos();
-            provenRate =
-                    Math.max(provenRate, computeRate(probe.endOffset() - earlier.startOffset(), transmissionNanos));
+            provenRate = Math.max(
+                    provenRate, computeRate(receiptRequest.endOffset() - earlier.startOffset(), transmissionNanos));
         }
         if (queueNanos > TARGET_QUEUE_NANOS) {
             double maxRate = Math.max(bytesPerSecond, INITIAL_BYTES_PER_SECOND);
-            bytesPerSecond =
-                    Math.clamp(Math.min(provenRate, measureBusyRate(probe, nowNanos)), MIN_BYTES_PER_SECOND, maxRate);
+            bytesPerSecond = Math.clamp(
+                    Math.min(provenRate, measureBusyRate(receiptRequest, nowNanos)), MIN_BYTES_PER_SECOND, maxRate);
             unqueuedBytes = 0;
             hasMetQueue = true;
         } else {
             busyStart = null;
             double maxRate = INITIAL_BYTES_PER_SECOND;
-            if (probe.isLimited()) {
-                double addedRate = computeRate(probe.getFlushBytes(), baseRoundTripNanos + TARGET_QUEUE_NANOS);
+            if (receiptRequest.isLimited()) {
+                double addedRate = computeRate(receiptRequest.getFlushBytes(), baseRoundTripNanos + TARGET_QUEUE_NANOS);
                 // After a stall the estimate is far too low, and slow growth alone would take seconds.
                 maxRate = Math.max(INITIAL_BYTES_PER_SECOND / 2, bytesPerSecond + selectGrowthFactor() * addedRate);
-                unqueuedBytes += probe.getFlushBytes();
+                unqueuedBytes += receiptRequest.getFlushBytes();
             }
             bytesPerSecond = Math.max(bytesPerSecond, Math.min(provenRate, maxRate));
         }
@@ -136,13 +136,13 @@ final class LinkEstimator {
      * Returns the rate of receipts while the link has been busy without a gap, or infinity if that is too short. Unlike
      * the bounds, it includes no burst of a shaper.
      */
-    private double measureBusyRate(Probe probe, long nowNanos) {
-        if (busyStart == null || probe.sendNanos() + baseRoundTripNanos > lastReceiptNanos) {
-            busyStart = new Receipt(probe.endOffset(), nowNanos);
+    private double measureBusyRate(ReceiptRequest receiptRequest, long nowNanos) {
+        if (busyStart == null || receiptRequest.sendNanos() + baseRoundTripNanos > lastReceiptNanos) {
+            busyStart = new Receipt(receiptRequest.endOffset(), nowNanos);
         }
         long busyNanos = nowNanos - busyStart.arrivalNanos();
         return busyNanos > TARGET_QUEUE_NANOS
-                ? computeRate(probe.endOffset() - busyStart.offset(), busyNanos)
+                ? computeRate(receiptRequest.endOffset() - busyStart.offset(), busyNanos)
                 : Double.POSITIVE_INFINITY;
     }
 

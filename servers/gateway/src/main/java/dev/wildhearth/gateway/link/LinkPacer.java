@@ -21,11 +21,12 @@ public final class LinkPacer {
     /** Changes may exceed the window by this much, so that they go before snapshots. */
     private static final int CHANGE_HEADROOM_BYTES = 12 << 10;
 
-    /** A receipt costs a packet, so a link with spare capacity is probed only after output that occupies it this long. */
-    private static final long PROBE_SPACING_NANOS = Duration.ofMillis(100).toNanos();
+    /** A receipt costs a packet, so a link with spare capacity gets a receipt request only after output that occupies it this long. */
+    private static final long RECEIPT_REQUEST_SPACING_NANOS =
+            Duration.ofMillis(100).toNanos();
 
-    private static final int MIN_PROBE_SPACING_BYTES = 4 << 10;
-    private static final int MAX_PENDING_PROBES = 32;
+    private static final int MIN_RECEIPT_REQUEST_SPACING_BYTES = 4 << 10;
+    private static final int MAX_PENDING_RECEIPT_REQUESTS = 32;
 
     /** A client may skip a receipt, so a connection that waits for one asks again after this long. */
     private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -40,19 +41,19 @@ public final class LinkPacer {
     private final LinkEstimator estimator = new LinkEstimator();
 
     /** Oldest first. */
-    private final ArrayDeque<Probe> pendingProbes = new ArrayDeque<>(2);
+    private final ArrayDeque<ReceiptRequest> pendingReceiptRequests = new ArrayDeque<>(2);
 
-    /** This and the next two fields spare most flushes the cache misses of the estimator and the probes. */
-    private boolean hasPendingProbes;
+    /** This and the next two fields spare most flushes the cache misses of the estimator and the receipt requests. */
+    private boolean hasPendingReceiptRequests;
 
-    private boolean needsBaseProbe = true;
-    private long probeSpacingBytes = MIN_PROBE_SPACING_BYTES;
+    private boolean needsBaseReceiptRequest = true;
+    private long receiptRequestSpacingBytes = MIN_RECEIPT_REQUEST_SPACING_BYTES;
 
     private boolean hasReceipts;
     private long sentBytes;
     private long confirmedBytes;
-    private long probedBytes;
-    private long probeNanos;
+    private long receiptRequestOffset;
+    private long receiptRequestNanos;
     private long flushNanos;
     private long flushStartOffset;
     private long limitedFlushNanos;
@@ -81,9 +82,9 @@ public final class LinkPacer {
         flushNanos = nowNanos;
         flushStartOffset = sentBytes;
         isFlushLimited = false;
-        if (needsBaseProbe && !hasPendingProbes) {
-            needsBaseProbe = false;
-            sendProbe();
+        if (needsBaseReceiptRequest && !hasPendingReceiptRequests) {
+            needsBaseReceiptRequest = false;
+            sendReceiptRequest();
         }
     }
 
@@ -93,7 +94,7 @@ public final class LinkPacer {
 
     /** Returns how many bytes of changes this flush may write. It may exceed a positive value by one message. */
     public long getChangeCapacity() {
-        return hasPendingProbes && expectsReceipts()
+        return hasPendingReceiptRequests && expectsReceipts()
                 ? computeFreeWindowBytes() + CHANGE_HEADROOM_BYTES
                 : Long.MAX_VALUE;
     }
@@ -110,7 +111,9 @@ public final class LinkPacer {
         queueOffset = Math.min(flushStartOffset, Math.max(queueOffset + carriedBytes, confirmedBytes));
         queueNanos = flushNanos;
         long burstBytes = estimator.computeBytes(TARGET_QUEUE_NANOS) - (sentBytes - queueOffset);
-        return !hasPendingProbes ? burstBytes : needsBaseProbe ? 0 : Math.min(burstBytes, computeFreeWindowBytes());
+        return !hasPendingReceiptRequests
+                ? burstBytes
+                : needsBaseReceiptRequest ? 0 : Math.min(burstBytes, computeFreeWindowBytes());
     }
 
     /** Reports that this flush has used up a capacity, and had more to send. */
@@ -121,35 +124,44 @@ public final class LinkPacer {
 
     /** Returns whether only a receipt lets snapshots continue. */
     public boolean isWaitingForReceipt() {
-        return hasPendingProbes && expectsReceipts() && (needsBaseProbe || computeFreeWindowBytes() <= 0);
+        return hasPendingReceiptRequests
+                && expectsReceipts()
+                && (needsBaseReceiptRequest || computeFreeWindowBytes() <= 0);
     }
 
     public void finishFlush() {
-        boolean isProbeDue = sentBytes > flushStartOffset
-                && sentBytes - probedBytes >= (isFlushLimited ? MIN_PROBE_SPACING_BYTES : probeSpacingBytes);
-        if (isProbeDue && !(needsBaseProbe && hasPendingProbes) && pendingProbes.size() < MAX_PENDING_PROBES) {
-            sendProbe();
-        } else if (isFlushLimited && hasPendingProbes && flushNanos - probeNanos >= RECEIPT_TIMEOUT_NANOS) {
+        boolean isReceiptRequestDue = sentBytes > flushStartOffset
+                && sentBytes - receiptRequestOffset
+                        >= (isFlushLimited ? MIN_RECEIPT_REQUEST_SPACING_BYTES : receiptRequestSpacingBytes);
+        if (isReceiptRequestDue
+                && !(needsBaseReceiptRequest && hasPendingReceiptRequests)
+                && pendingReceiptRequests.size() < MAX_PENDING_RECEIPT_REQUESTS) {
+            sendReceiptRequest();
+        } else if (isFlushLimited
+                && hasPendingReceiptRequests
+                && flushNanos - receiptRequestNanos >= RECEIPT_TIMEOUT_NANOS) {
             requestReceipt();
         }
     }
 
     /** Records that the output up to {@code offset} has arrived. Returns whether another flush can now send more. */
     public boolean recordReceipt(long offset, long nowNanos) {
-        Probe answeredProbe = null;
-        while (!pendingProbes.isEmpty() && pendingProbes.getFirst().endOffset() <= offset) {
-            answeredProbe = pendingProbes.removeFirst();
+        ReceiptRequest answeredReceiptRequest = null;
+        while (!pendingReceiptRequests.isEmpty()
+                && pendingReceiptRequests.getFirst().endOffset() <= offset) {
+            answeredReceiptRequest = pendingReceiptRequests.removeFirst();
         }
-        if (answeredProbe == null) {
+        if (answeredReceiptRequest == null) {
             return false;
         }
         hasReceipts = true;
-        hasPendingProbes = !pendingProbes.isEmpty();
-        confirmedBytes = Math.max(confirmedBytes, answeredProbe.endOffset());
-        estimator.recordReceipt(answeredProbe, nowNanos);
-        needsBaseProbe = estimator.isBaseRoundTripStale();
-        probeSpacingBytes = Math.clamp(estimator.computeBytes(PROBE_SPACING_NANOS), MIN_PROBE_SPACING_BYTES, (long)
-                (MAX_OUTDATED_BYTES_PER_SECOND / 10));
+        hasPendingReceiptRequests = !pendingReceiptRequests.isEmpty();
+        confirmedBytes = Math.max(confirmedBytes, answeredReceiptRequest.endOffset());
+        estimator.recordReceipt(answeredReceiptRequest, nowNanos);
+        needsBaseReceiptRequest = estimator.isBaseRoundTripStale();
+        receiptRequestSpacingBytes = Math.clamp(
+                estimator.computeBytes(RECEIPT_REQUEST_SPACING_NANOS), MIN_RECEIPT_REQUEST_SPACING_BYTES, (long)
+                        (MAX_OUTDATED_BYTES_PER_SECOND / 10));
         return isFlushLimited && !isWaitingForReceipt();
     }
 
@@ -157,28 +169,28 @@ public final class LinkPacer {
     private boolean expectsReceipts() {
         return hasReceipts
                 || (receiptRequester != null
-                        && flushNanos - pendingProbes.getFirst().sendNanos() < RECEIPT_TIMEOUT_NANOS);
+                        && flushNanos - pendingReceiptRequests.getFirst().sendNanos() < RECEIPT_TIMEOUT_NANOS);
     }
 
     private long computeFreeWindowBytes() {
         return estimator.computeWindowBytes() - (sentBytes - confirmedBytes);
     }
 
-    private void sendProbe() {
-        if (!hasPendingProbes) {
-            // Earlier output that no probe follows was too little to fill the link.
+    private void sendReceiptRequest() {
+        if (!hasPendingReceiptRequests) {
+            // Earlier output that no receipt request follows was too little to fill the link.
             confirmedBytes = flushStartOffset;
         }
-        pendingProbes.addLast(new Probe(flushNanos, flushStartOffset, sentBytes, isFlushLimited));
-        hasPendingProbes = true;
-        probedBytes = sentBytes;
+        pendingReceiptRequests.addLast(new ReceiptRequest(flushNanos, flushStartOffset, sentBytes, isFlushLimited));
+        hasPendingReceiptRequests = true;
+        receiptRequestOffset = sentBytes;
         requestReceipt();
     }
 
     private void requestReceipt() {
-        probeNanos = flushNanos;
+        receiptRequestNanos = flushNanos;
         if (receiptRequester != null) {
-            receiptRequester.accept(probedBytes);
+            receiptRequester.accept(receiptRequestOffset);
         }
     }
 }

@@ -37,7 +37,8 @@ final class GatewaySelector {
     }
 
     boolean isHome(int slot, long playerId) {
-        return nodeId.equals(placement.getGateways().findHome(slot, playerId).orElse(null));
+        return nodeId.equals(
+                placement.getGateways().findPreferredNode(slot, playerId).orElse(null));
     }
 
     /** Returns the other gateway at which a player in {@code slot} should log in. */
@@ -56,7 +57,7 @@ final class GatewaySelector {
         Predicate<NodeId> isEligible = gateway -> !gateway.equals(nodeId)
                 && !slowNodes.contains(gateway)
                 && isSufficient.test(gateways.getCapacity(gateway));
-        Optional<NodeId> home = gateways.findHome(slot, playerId).filter(isEligible);
+        Optional<NodeId> home = gateways.findPreferredNode(slot, playerId).filter(isEligible);
         return home.isEmpty() && mustLeave(playerId) ? gateways.findSubstitute(slot, playerId, isEligible) : home;
     }
 }

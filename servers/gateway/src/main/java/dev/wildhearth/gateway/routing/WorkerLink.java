@@ -1,6 +1,6 @@
 package dev.wildhearth.gateway.routing;
 
-import dev.wildhearth.cluster.edit.BatchAdvice;
+import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -49,7 +49,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     /** Usually idle, unlike the router's timer, which all links share. */
     private final SlotTimer urgentTimer;
 
-    private BatchAdvice advice = BatchAdvice.NONE;
+    private BatchingHint hint = BatchingHint.NONE;
     private List<PlayerRequest> batch = new ArrayList<>();
     private @Nullable Connection<EditProtocol.Requests> connection;
     private boolean isLive = true;
@@ -103,11 +103,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     }
 
     void send(PlayerRequest request) {
-        boolean isMainGateway = advice.intervalMicros() > 0;
-        if (advice.isUrgent(request) || (isMainGateway && batch.size() >= MAX_DELAYED_REQUESTS)) {
+        boolean isMainGateway = hint.intervalMicros() > 0;
+        if (hint.isUrgent(request) || (isMainGateway && batch.size() >= MAX_DELAYED_REQUESTS)) {
             urgentTimer.requestRun(URGENT_SLOT_NANOS);
         } else if (isMainGateway && request instanceof PlayerRequest.Edit) {
-            slotTimer.requestRun(TimeUnit.MICROSECONDS.toNanos(advice.intervalMicros()));
+            slotTimer.requestRun(TimeUnit.MICROSECONDS.toNanos(hint.intervalMicros()));
         } else if (!isFlushRequested) {
             isFlushRequested = true;
             router.requestFlush(this);
@@ -187,7 +187,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         }
 
         batch.clear();
-        advice = BatchAdvice.NONE;
+        hint = BatchingHint.NONE;
         hasAnswered = false;
         readyCheckCount = 0;
         unansweredCount = 0;
@@ -219,7 +219,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         if (message.deadlineClockNanos() != 0) {
             router.getDeadlineClock().advanceTo(message.deadlineClockNanos());
         }
-        advice = message.advice();
+        hint = message.hint();
         queueDelayNanos = TimeUnit.MICROSECONDS.toNanos(message.queueDelayMicros());
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;

@@ -1,6 +1,6 @@
 package dev.wildhearth.gateway.view;
 
-import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -39,7 +39,8 @@ public final class ViewHistory {
 
     /** Hashes the history of a client that has seen {@code position}, and the decisions of {@code seenDecisionHash}. */
     public int computeHash(long position, long seenDecisionHash) {
-        long incarnation = LogWitness.findIncarnation(source.getLogHistory().incarnationStarts(), position);
+        long incarnation =
+                QualifiedPosition.findIncarnation(source.getLogHistory().incarnationStarts(), position);
         return Long.hashCode(HashCommon.murmurHash3(incarnation + seenDecisionHash));
     }
 

@@ -286,7 +286,7 @@ class GatewayPlannerTest {
         var moveCounts = new HashMap<NodeId, Integer>();
         for (int index = 0; index < playerSlots.size(); index++) {
             NodeId current = playerGateways.get(index);
-            NodeId target = table.findHome(playerSlots.get(index), index)
+            NodeId target = table.findPreferredNode(playerSlots.get(index), index)
                     .filter(home -> table.getCapacity(home) == GatewayPlan.Capacity.AVAILABLE)
                     .orElse(current);
             if (target.equals(current) && slowGateways.contains(current)) {

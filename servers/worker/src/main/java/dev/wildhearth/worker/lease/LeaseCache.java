@@ -73,7 +73,7 @@ public final class LeaseCache {
      * Returns whether the cache is within its hard limit, after evicting at once if it was not. Only pins and
      * uncommitted edits can keep it above that limit, which leaves room for two edits beyond {@code cacheBytes}.
      */
-    public boolean tryMakeRoom() {
+    public boolean tryFreeCapacity() {
         if (totalBytes > hardLimitBytes) {
             evictResources(worker.loop().getMonotonicNanos());
         }

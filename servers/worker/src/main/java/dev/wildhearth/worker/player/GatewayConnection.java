@@ -1,6 +1,6 @@
 package dev.wildhearth.worker.player;
 
-import dev.wildhearth.cluster.edit.BatchAdvice;
+import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.WorkerTrace;
@@ -21,7 +21,7 @@ public final class GatewayConnection {
     private final DeadlineClock deadlineClock;
     private final Pacer replyPacer;
     private List<PlayerReply> replies = new ArrayList<>();
-    private BatchAdvice advice = BatchAdvice.NONE;
+    private BatchingHint hint = BatchingHint.NONE;
     private @Nullable GameContent announcedContent;
     private LongSupplier queueDelayNanos = () -> 0;
     private boolean isClosed;
@@ -42,7 +42,7 @@ public final class GatewayConnection {
     public void announceContent(GameContent content) {
         if (content != announcedContent) {
             announcedContent = content;
-            connection.send(new EditProtocol.Replies(List.of(PlayerReply.Content.of(content)), advice));
+            connection.send(new EditProtocol.Replies(List.of(PlayerReply.Content.of(content)), hint));
         }
     }
 
@@ -67,8 +67,8 @@ public final class GatewayConnection {
     }
 
     /** Takes effect with the next reply. */
-    void setAdvice(BatchAdvice newAdvice) {
-        advice = newAdvice;
+    void setBatchingHint(BatchingHint newHint) {
+        hint = newHint;
     }
 
     /** Each message of replies reports the current value of {@code source}. */
@@ -79,7 +79,7 @@ public final class GatewayConnection {
     private void flushReplies() {
         connection.send(new EditProtocol.Replies(
                 replies,
-                advice,
+                hint,
                 false,
                 WorkerTrace.toMicros(queueDelayNanos.getAsLong()),
                 deadlineClock.isSet() ? deadlineClock.getNanos() : 0));

@@ -34,7 +34,7 @@ final class PlayerQueues implements PlayerTask.Backlog {
     private final EditScheduler scheduler;
     private final RequestPrefetcher prefetcher;
     private final AdmissionPolicy admission;
-    private final BatchAdvisor advisor;
+    private final BatchingHintSelector hintSelector;
     private int queuedCount;
 
     PlayerQueues(
@@ -42,9 +42,9 @@ final class PlayerQueues implements PlayerTask.Backlog {
             EditScheduler scheduler,
             RequestPrefetcher prefetcher,
             AdmissionPolicy admission,
-            BatchAdvisor advisor) {
+            BatchingHintSelector hintSelector) {
         this.admission = admission;
-        this.advisor = advisor;
+        this.hintSelector = hintSelector;
         this.worker = worker;
         this.scheduler = scheduler;
         this.prefetcher = prefetcher;
@@ -97,7 +97,7 @@ final class PlayerQueues implements PlayerTask.Backlog {
         PlayerTask predecessor = queue.removeFirst();
         changeQueuedCount(predecessor, -1);
         if (predecessor instanceof ActionTask finished) {
-            advisor.recordAction(finished.action.request.actionId(), finished.hasWaited());
+            hintSelector.recordAction(finished.action.request.actionId(), finished.hasWaited());
         }
         while (queue.peekFirst() instanceof ActionTask next && next.isOrphaned()) {
             changeQueuedCount(queue.removeFirst(), -1);

@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 public final class PlayerService {
     private static final int REQUESTS_PER_PREFETCH = 24;
 
-    private final BatchAdvisor advisor = new BatchAdvisor();
+    private final BatchingHintSelector hintSelector = new BatchingHintSelector();
     private final WorkerContext worker;
     private final CommitPipeline pipeline;
     private final RuleRunner rules;
@@ -52,7 +52,7 @@ public final class PlayerService {
         admission = new AdmissionPolicy(worker, scheduler, router, largeEdits, budgets);
         accounting = new ActionAccounting(worker, router, lookahead, largeEdits, budgets);
         prefetcher = new RequestPrefetcher(scheduler.getLeases());
-        queues = new PlayerQueues(worker, scheduler, prefetcher, admission, advisor);
+        queues = new PlayerQueues(worker, scheduler, prefetcher, admission, hintSelector);
         taskContext = new PlayerTask.Context(worker, queues, scheduler.getLeases(), pipeline);
     }
 
@@ -68,11 +68,11 @@ public final class PlayerService {
 
     private void admitMessage(List<PlayerRequest> requests, GatewayConnection gateway) {
         gateway.setQueueDelaySource(queueDelayNanos);
-        if (advisor.recordMessage(gateway, requests.size())) {
-            gateway.setAdvice(advisor.createAdvice(pipeline.getBatchInterval()));
+        if (hintSelector.recordMessage(gateway, requests.size())) {
+            gateway.setBatchingHint(hintSelector.createHint(pipeline.getBatchInterval()));
             pipeline.closeAfterBacklog();
         } else {
-            gateway.setAdvice(advisor.createAdvice(Duration.ZERO));
+            gateway.setBatchingHint(hintSelector.createHint(Duration.ZERO));
         }
         long nowNanos = worker.loop().getMonotonicNanos();
         var tasks = new ArrayList<PlayerTask>();

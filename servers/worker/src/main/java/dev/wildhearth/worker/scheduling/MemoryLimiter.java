@@ -79,7 +79,7 @@ final class MemoryLimiter {
 
     /** Preempts edits until the cache has room: large ones first, and the youngest first, so that the oldest finish. */
     void releaseExcessPins() {
-        if (leases.getCache().tryMakeRoom()) {
+        if (leases.getCache().tryFreeCapacity()) {
             return;
         }
         List<PendingEdit> edits = waitingEdits.reversed().stream()
@@ -89,7 +89,7 @@ final class MemoryLimiter {
         for (PendingEdit edit : edits) {
             boolean isLarge = isLarge(edit);
             preemption.preemptEdit(edit, isLarge ? EditProtocol.OVERLOADED : null);
-            if (isLarge && leases.getCache().tryMakeRoom()) {
+            if (isLarge && leases.getCache().tryFreeCapacity()) {
                 return;
             }
         }

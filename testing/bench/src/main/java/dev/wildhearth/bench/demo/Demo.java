@@ -46,13 +46,13 @@ public final class Demo {
                 .filter(line -> !line.contains(Action.MACHINE_STEP))
                 .forEach(output);
         output.accept("\nPromises, checked against the players' histories and the restarted storage:");
-        output.accept(verification.verdict().toString());
-        if (verification.verdict().isPassed()) {
+        output.accept(verification.checkResult().toString());
+        if (verification.checkResult().isPassed()) {
             output.accept(
                     "\nThe census balances: storage holds %,d items, and each type's total is what the saved edits imply."
-                            .formatted(verification.verdict().statistics().get("item_count")));
+                            .formatted(verification.checkResult().statistics().get("item_count")));
         }
-        boolean isPassed = verification.verdict().isPassed()
+        boolean isPassed = verification.checkResult().isPassed()
                 && report.limits().stream().allMatch(LimitResult::passed)
                 && report.unsupported().isEmpty()
                 && log.listErrors().isEmpty();

@@ -25,7 +25,7 @@ final class HtmlReport {
 
     static String formatPage(Report report) {
         String title =
-                escapeText("%s (%s): %s".formatted(report.scenario(), report.size(), formatVerdict(report.passed())));
+                escapeText("%s (%s): %s".formatted(report.scenario(), report.size(), formatResult(report.passed())));
         return String.join(
                 "\n",
                 "<!doctype html><html lang='en'><meta charset='utf-8'><title>" + title + "</title><style>" + STYLE
@@ -48,7 +48,7 @@ final class HtmlReport {
                         "Invariants",
                         List.of("invariant", "result"),
                         report.invariants().entrySet().stream()
-                                .map(entry -> List.of(entry.getKey(), formatVerdict(entry.getValue())))),
+                                .map(entry -> List.of(entry.getKey(), formatResult(entry.getValue())))),
                 formatTable(
                         "Limits",
                         List.of("metric", "class", "value", "min", "max", "result"),
@@ -59,7 +59,7 @@ final class HtmlReport {
                                         formatNumber(limit.value()),
                                         formatNumber(limit.min()),
                                         formatNumber(limit.max()),
-                                        formatVerdict(limit.passed())))),
+                                        formatResult(limit.passed())))),
                 formatTable(
                         "Faults",
                         List.of("type", "nodes", "start (s)", "end (s)"),
@@ -126,7 +126,7 @@ final class HtmlReport {
                 .collect(Collectors.joining("", cells.contains(FAILED) ? "<tr class='failed'>" : "<tr>", "</tr>"));
     }
 
-    private static String formatVerdict(boolean passed) {
+    private static String formatResult(boolean passed) {
         return passed ? "passed" : FAILED;
     }
 }

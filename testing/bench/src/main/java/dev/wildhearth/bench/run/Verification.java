@@ -6,7 +6,7 @@ import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.metrics.Measurements;
 import dev.wildhearth.bench.report.Report;
 import dev.wildhearth.bench.result.RunResults;
-import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.format.EvidenceFiles;
 import dev.wildhearth.evidence.Verifier;
 import dev.wildhearth.runtime.Role;
@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The checker's verdict on a run's evidence, and the report that includes it. */
-public record Verification(Verdict verdict, Report report) {
+/** The checker's result for a run's evidence, and the report that includes it. */
+public record Verification(CheckResult checkResult, Report report) {
     /** Restarts storage, and exports it and the lease journals into {@code historyDirectory}. */
     public static void collectEvidence(NodeRestarter restarter, Path historyDirectory) {
         restarter.crashAndRestart(EnumSet.of(Role.COMMITLOG, Role.CHUNKSTORE));
@@ -37,13 +37,13 @@ public record Verification(Verdict verdict, Report report) {
                 .toList();
         var check = CompletableFuture.supplyAsync(() -> Verifier.verify(evidenceDirectories));
         Measurements measurements = Measurements.mergeResults(results);
-        Verdict verdict = Parallel.awaitResult(check);
+        CheckResult checkResult = Parallel.awaitResult(check);
         return new Verification(
-                verdict,
+                checkResult,
                 Report.createReport(
                         results,
                         measurements,
-                        verdict.getInvariants(),
-                        verdict.violations().stream().map(String::valueOf).toList()));
+                        checkResult.getInvariants(),
+                        checkResult.violations().stream().map(String::valueOf).toList()));
     }
 }

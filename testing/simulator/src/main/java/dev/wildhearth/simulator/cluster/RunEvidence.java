@@ -1,6 +1,6 @@
 package dev.wildhearth.simulator.cluster;
 
-import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.format.EvidenceFiles;
 import dev.wildhearth.evidence.ClusterCollector;
 import dev.wildhearth.evidence.HistoryRecorder;
@@ -53,7 +53,7 @@ public final class RunEvidence implements AutoCloseable {
     }
 
     /** Ends the history, collects the servers' evidence over the simulated network, and checks both. */
-    public Verdict verifyRun() {
+    public CheckResult verifyRun() {
         history.close();
         cluster.getTimeline().writeTo(directory);
         NodeContext admin = cluster.getAdminContext();
@@ -70,12 +70,12 @@ public final class RunEvidence implements AutoCloseable {
                 .collectFinalState();
         cluster.waitUntil(collection::isDone, () -> "the final state was not exported");
         collection.join();
-        Verdict verdict = Verifier.verify(List.of(directory));
+        CheckResult checkResult = Verifier.verify(List.of(directory));
         // Versions identify edits only if the views are of the stored history.
-        if (verdict.violations().isEmpty()) {
+        if (checkResult.violations().isEmpty()) {
             cluster.getPartialEditChecker().checkViews(directory.resolve(EvidenceFiles.FINAL_STATE));
         }
-        return verdict;
+        return checkResult;
     }
 
     @Override

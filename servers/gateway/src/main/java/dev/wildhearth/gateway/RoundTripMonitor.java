@@ -17,11 +17,11 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Measures the round trip to workers, including the wait for this gateway's event loop. Each probe goes to several
+ * Measures the round trip to workers, including the wait for this gateway's event loop. Each ping round goes to several
  * workers and ends at the first answer, so a slow worker does not count. The answers also keep this gateway's
  * {@link DeadlineClock} within a round trip of the workers'.
  */
-final class RoundTripProbe {
+final class RoundTripMonitor {
     private static final Duration PERIOD = Duration.ofMillis(100);
     private static final int WORKER_COUNT = 3;
 
@@ -31,10 +31,10 @@ final class RoundTripProbe {
     private final LongConsumer onRoundTripNanos;
     private final Map<NodeId, Target> targets = new LinkedHashMap<>();
 
-    /** When the latest probe that has had an answer was sent. */
-    private long answeredProbeNanos;
+    /** When the latest ping round that has had an answer was sent. */
+    private long answeredPingRoundNanos;
 
-    RoundTripProbe(
+    RoundTripMonitor(
             NodeContext context, PlacementView placement, DeadlineClock deadlineClock, LongConsumer onRoundTripNanos) {
         this.context = context;
         this.placement = placement;
@@ -43,10 +43,10 @@ final class RoundTripProbe {
     }
 
     void start() {
-        context.loop().scheduleRepeating(PERIOD, this::sendProbe);
+        context.loop().scheduleRepeating(PERIOD, this::sendPingRound);
     }
 
-    private void sendProbe() {
+    private void sendPingRound() {
         List<NodeId> workerIds = selectWorkers();
         for (NodeId workerId : List.copyOf(targets.keySet())) {
             if (!workerIds.contains(workerId)) {
@@ -97,8 +97,8 @@ final class RoundTripProbe {
                             replies.deadlineClockNanos() + context.loop().getMonotonicNanos() - pingNanos);
                 }
             }
-            if (pingNanos > answeredProbeNanos) {
-                answeredProbeNanos = pingNanos;
+            if (pingNanos > answeredPingRoundNanos) {
+                answeredPingRoundNanos = pingNanos;
                 onRoundTripNanos.accept(context.loop().getMonotonicNanos() - pingNanos);
             }
             pingNanos = 0;

@@ -16,11 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class SlowNodeJudgeTest {
+class SlowNodeDetectorTest {
     private static final int NO_ANSWER = -1;
 
     private final SimulatedTopology topology = new SimulatedTopology();
-    private final SlowNodeJudge judge = new SlowNodeJudge(Role.WORKER, topology);
+    private final SlowNodeDetector detector = new SlowNodeDetector(Role.WORKER, topology);
     private List<Verdict> verdicts = List.of();
     private int verdictCount;
 
@@ -205,7 +205,7 @@ class SlowNodeJudgeTest {
     @ParameterizedTest
     @CsvSource({"5200, 90, 0", "3300, 90, 1", "3300, 26, 0", "3300, 41, 0"})
     void leavesOverfullOrMildlySlowGatewayToTheLoadBalancing(int playerCount, long delayMillis, int expectedCount) {
-        var gatewayJudge = new SlowNodeJudge(Role.GATEWAY, topology);
+        var gatewayDetector = new SlowNodeDetector(Role.GATEWAY, topology);
         List<Measurement> measurements = IntStream.range(0, 4)
                 .mapToObj(index -> new Measurement(
                         new NodeId(Role.GATEWAY, index),
@@ -216,9 +216,9 @@ class SlowNodeJudgeTest {
                 .toList();
         measurements.forEach(measurement -> topology.addNode(measurement.nodeId(), "zone"));
 
-        IntStream.range(0, 20).forEach(_ -> gatewayJudge.recordRound(measurements, List.of()));
+        IntStream.range(0, 20).forEach(_ -> gatewayDetector.recordRound(measurements, List.of()));
 
-        assertThat(gatewayJudge.decideVerdicts()).hasSize(expectedCount);
+        assertThat(gatewayDetector.decideVerdicts()).hasSize(expectedCount);
     }
 
     @Test
@@ -239,15 +239,15 @@ class SlowNodeJudgeTest {
     }
 
     private void runRounds(int seconds, IntUnaryOperator getRoundTripMillis) {
-        for (int round = 0; round < SlowNodeJudge.countRounds(Duration.ofSeconds(seconds)); round++) {
+        for (int round = 0; round < SlowNodeDetector.countRounds(Duration.ofSeconds(seconds)); round++) {
             List<Measurement> measurements = topology.getNodes(Role.WORKER).stream()
                     .map(worker ->
                             new Measurement(worker, 1000L * getRoundTripMillis.applyAsInt(worker.index()), 0, 0, 0))
                     .filter(measurement -> measurement.roundTripMicros() >= 0)
                     .toList();
-            judge.recordRound(measurements, verdicts);
+            detector.recordRound(measurements, verdicts);
             List<Verdict> previousVerdicts = verdicts;
-            verdicts = judge.decideVerdicts();
+            verdicts = detector.decideVerdicts();
             verdictCount += (int) verdicts.stream()
                     .filter(verdict -> !previousVerdicts.contains(verdict))
                     .count();

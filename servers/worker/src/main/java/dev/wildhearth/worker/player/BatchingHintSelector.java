@@ -1,11 +1,11 @@
 package dev.wildhearth.worker.player;
 
-import dev.wildhearth.cluster.edit.BatchAdvice;
+import dev.wildhearth.cluster.edit.BatchingHint;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the main gateway, which sends over 4 of 7 requests, and the actions that usually wait for a lease. */
-final class BatchAdvisor {
+final class BatchingHintSelector {
     /** Bounds the requests that it takes to forget a main gateway. */
     private static final int MAX_SCORE = 256;
 
@@ -43,7 +43,7 @@ final class BatchAdvisor {
     }
 
     void recordAction(int actionId, boolean hasWaited) {
-        int index = BatchAdvice.getBitIndex(actionId);
+        int index = BatchingHint.getBitIndex(actionId);
         waitScores[index] = Math.clamp(waitScores[index] + (hasWaited ? 1L : -1L), 0, MAX_WAIT_SCORE);
         if (waitScores[index] > MAX_WAIT_SCORE / 2) {
             urgentActionBits |= 1L << index;
@@ -53,7 +53,7 @@ final class BatchAdvisor {
     }
 
     /** {@code batchInterval} is zero for every gateway but the main one. */
-    BatchAdvice createAdvice(Duration batchInterval) {
-        return new BatchAdvice(Math.clamp(batchInterval.toNanos() / 1000, 0, Integer.MAX_VALUE), urgentActionBits);
+    BatchingHint createHint(Duration batchInterval) {
+        return new BatchingHint(Math.clamp(batchInterval.toNanos() / 1000, 0, Integer.MAX_VALUE), urgentActionBits);
     }
 }

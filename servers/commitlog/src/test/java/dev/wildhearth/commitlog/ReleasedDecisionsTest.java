@@ -9,7 +9,7 @@ import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.ProgressReport;
 import dev.wildhearth.cluster.log.Submission;
-import dev.wildhearth.consensus.verdict.VerdictHash;
+import dev.wildhearth.consensus.decision.DecisionHash;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.FencingToken;
@@ -26,18 +26,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Replays a fixed log of format version 1. Its bytes and verdicts are those of release 0.1.0. If this test fails,
+ * Replays a fixed log of format version 1. Its bytes and decisions are those of release 0.1.0. If this test fails,
  * replicas that replay an old log from different snapshots disagree: add a new command instead of changing the hashes.
  */
-class ReleasedVerdictsTest {
+class ReleasedDecisionsTest {
     private static final long INITIAL_COUNTER = LogCluster.WORLD.getInitialCounter();
     private static final int RESOURCE_COUNT = 3000;
 
     /** The algorithm of this generator is specified, so it never changes. */
     private final Random random = new Random(1);
 
-    private final VerdictHash commandHash = new VerdictHash(0);
-    private final VerdictHash verdictHash = new VerdictHash(0);
+    private final DecisionHash commandHash = new DecisionHash(0);
+    private final DecisionHash decisionHash = new DecisionHash(0);
     private final Set<String> refusals = new TreeSet<>();
     private final long[] tokens = new long[RESOURCE_COUNT];
     private final long[] versions = new long[RESOURCE_COUNT];
@@ -52,13 +52,13 @@ class ReleasedVerdictsTest {
                 public void onSessionAnswered(SessionId sessionId, LeaderMessage answer) {
                     if (answer instanceof LeaderMessage.StreamStatus status) {
                         acceptedCount = status.acceptedCount();
-                        status.refusalReason().ifPresent(ReleasedVerdictsTest.this::recordRefusal);
+                        status.refusalReason().ifPresent(ReleasedDecisionsTest.this::recordRefusal);
                     }
                 }
             });
 
     @Test
-    void replaysReleasedLogWithOriginalVerdicts() {
+    void replaysReleasedLogWithOriginalDecisions() {
         var assignment = new PartitionMap.Assignment(List.of(getStore(0), getStore(1), getStore(2)), Optional.empty());
         applyCommand(new LogCommand.InitializeMap(
                 new PartitionMap(Collections.nCopies(LogCluster.PARTITION_COUNT, assignment))));
@@ -74,7 +74,7 @@ class ReleasedVerdictsTest {
 
         assertThat(refusals)
                 .containsExactly("NO_FENCE_ENTRY", "SESSION_ENDED", "TOKEN_MISMATCH", "VERSION_MISMATCH", "retention");
-        assertThat(List.of(commandHash.getValue(), verdictHash.getValue()))
+        assertThat(List.of(commandHash.getValue(), decisionHash.getValue()))
                 .containsExactly(6935191463185519115L, 6617763930914317231L);
     }
 
@@ -175,7 +175,7 @@ class ReleasedVerdictsTest {
     }
 
     private void recordRefusal(String reason) {
-        refusals.add(reason.replaceFirst("guard failed: verdict=", "").replaceFirst(" .*", ""));
+        refusals.add(reason.replaceFirst("guard failed: decision=", "").replaceFirst(" .*", ""));
         streamNumber++;
         acceptedCount = 0;
     }
@@ -187,7 +187,7 @@ class ReleasedVerdictsTest {
     private void applyBytes(byte[] command) {
         state.apply(command);
         commandHash.add(Arrays.hashCode(command));
-        verdictHash.add(state.getLastVerdict());
+        decisionHash.add(state.getLastDecision());
     }
 
     private static ResourceId getResourceId(int resource) {

@@ -7,7 +7,7 @@ package dev.wildhearth.gateway.link;
  * @param endOffset what the receipt confirms
  * @param isLimited whether the flush had more to send than the link's capacity
  */
-record Probe(long sendNanos, long startOffset, long endOffset, boolean isLimited) {
+record ReceiptRequest(long sendNanos, long startOffset, long endOffset, boolean isLimited) {
     long getFlushBytes() {
         return endOffset - startOffset;
     }

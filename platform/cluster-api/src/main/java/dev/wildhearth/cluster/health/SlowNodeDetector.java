@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * lasting outlier gets a verdict only if all outliers together are so few that the rest can do their work. Otherwise
  * the slowness is shared, and moving work would only add to it.
  */
-final class SlowNodeJudge {
+final class SlowNodeDetector {
     static final Duration ROUND_PERIOD = Duration.ofMillis(250);
     static final List<Role> JUDGED_ROLES =
             List.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE, Role.WORKER, Role.GATEWAY);
@@ -94,11 +94,11 @@ final class SlowNodeJudge {
     /** The typical round trip while nothing queues. */
     private long baselineMicros = Integer.MAX_VALUE;
 
-    SlowNodeJudge(Role role, Topology topology) {
+    SlowNodeDetector(Role role, Topology topology) {
         this(role, topology, _ -> true, () -> false);
     }
 
-    SlowNodeJudge(Role role, Topology topology, Predicate<NodeId> canTakeWork, BooleanSupplier isBacklogShared) {
+    SlowNodeDetector(Role role, Topology topology, Predicate<NodeId> canTakeWork, BooleanSupplier isBacklogShared) {
         this.isBacklogShared = isBacklogShared;
         this.canTakeWork = canTakeWork;
         this.role = role;
@@ -123,7 +123,7 @@ final class SlowNodeJudge {
             if (record.startRound(verdicts.stream()
                     .filter(verdict -> verdict.nodeId().equals(nodeId))
                     .findFirst())) {
-                cooldown.recordVerdict(nodeId);
+                cooldown.recordAssessment(nodeId);
             }
         });
         recordMeasurements(measurements.stream()

@@ -1,4 +1,4 @@
-package dev.wildhearth.consensus.verdict;
+package dev.wildhearth.consensus.decision;
 
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
- * Adds a rolling hash of all verdicts to a state machine and to its snapshots. A snapshot of format version 1 has no
+ * Adds a rolling hash of all decisions to a state machine and to its snapshots. A snapshot of format version 1 has no
  * hash, so all replicas begin it at the first {@link #START_COMMAND} in their log.
  */
 final class HashedStateMachine implements StateMachine {
@@ -65,7 +65,7 @@ final class HashedStateMachine implements StateMachine {
         }
         delegate.apply(command);
         if (isStarted()) {
-            var hash = new VerdictHash(history[getHistoryIndex(commandCount)]).add(delegate.getLastVerdict());
+            var hash = new DecisionHash(history[getHistoryIndex(commandCount)]).add(delegate.getLastDecision());
             history[getHistoryIndex(++commandCount)] = hash.getValue();
         }
     }

@@ -1,4 +1,4 @@
-package dev.wildhearth.consensus.verdict;
+package dev.wildhearth.consensus.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class VerdictMonitorTest {
+class DecisionMonitorTest {
     private static final ConsensusSettings SETTINGS =
             new ConsensusSettings(Duration.ofMillis(300), Duration.ofMillis(1), 8192, 20, 2048);
     private static final byte ORDINARY_AMOUNT = 1;
@@ -40,7 +40,7 @@ class VerdictMonitorTest {
         }
 
         @Override
-        public long getLastVerdict() {
+        public long getLastDecision() {
             return isAccepted ? 1 : 0;
         }
 
@@ -80,7 +80,7 @@ class VerdictMonitorTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void stopsOnlyTheReplicaWithAnotherVerdictUntilItsDiskIsEmptied(boolean isLeaderOdd) {
+    void stopsOnlyTheReplicaWithAnotherDecisionUntilItsDiskIsEmptied(boolean isLeaderOdd) {
         SimulatedNode oddNode = isLeaderOdd ? waitForLeader() : getFollowers().getFirst();
         services.get(oddNode).limit = 99;
         proposeCommands(LARGE_AMOUNT, 1);
@@ -154,7 +154,7 @@ class VerdictMonitorTest {
         services.put(node, service);
         replicas.put(
                 node,
-                VerdictMonitor.startReplica(context, new RaftReplicaFactory(context, 0, SETTINGS), service, service));
+                DecisionMonitor.startReplica(context, new RaftReplicaFactory(context, 0, SETTINGS), service, service));
     }
 
     private void proposeCommands(byte amount, int commandCount) {

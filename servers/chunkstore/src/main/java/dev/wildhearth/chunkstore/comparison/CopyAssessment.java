@@ -5,7 +5,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What a comparison means for one copy. Each copy judges only itself, from the reports of all. */
-public enum CopyVerdict {
+public enum CopyAssessment {
     /** The copy matches an independent one, or none exists. */
     MATCHED,
     /** The copy matches only copies of its own origin, and a store that may have an independent one is unreachable. */
@@ -27,7 +27,7 @@ public enum CopyVerdict {
      * @param branchPosition the position at which an operator last chose a branch, or 0
      * @param hasUnreachablePeer whether a store that may have a copy is missing from {@code peerReports}
      */
-    public static CopyVerdict judgeCopy(
+    public static CopyAssessment judgeCopy(
             CopyReport ownReport, List<CopyReport> peerReports, long branchPosition, boolean hasUnreachablePeer) {
         List<CopyReport> allReports =
                 Stream.concat(Stream.of(ownReport), peerReports.stream()).toList();
@@ -56,7 +56,7 @@ public enum CopyVerdict {
         return judgeWithoutMajority(ownReport, reports, intactReports, hasUnreachablePeer);
     }
 
-    private static CopyVerdict judgeWithoutMajority(
+    private static CopyAssessment judgeWithoutMajority(
             CopyReport ownReport,
             List<CopyReport> reports,
             List<CopyReport> intactReports,

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LeaseProtocol;
 import dev.wildhearth.cluster.placement.AreaOverride;
-import dev.wildhearth.consensus.verdict.VerdictHash;
+import dev.wildhearth.consensus.decision.DecisionHash;
 import dev.wildhearth.lock.planner.PlacementChange;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -18,32 +18,32 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /**
- * Replays a fixed log of format version 1. Its bytes and verdicts are those of release 0.1.0. If this test fails,
+ * Replays a fixed log of format version 1. Its bytes and decisions are those of release 0.1.0. If this test fails,
  * replicas that replay an old log from different snapshots disagree: add a new command instead of changing the hashes.
  */
-class ReleasedVerdictsTest {
+class ReleasedDecisionsTest {
     /** The algorithm of this generator is specified, so it never changes. */
     private final Random random = new Random(1);
 
     private final LockState state = new LockState(WorldSettings.DEFAULTS, (_, _, _) -> {});
 
     @Test
-    void replaysReleasedLogWithOriginalVerdicts() {
-        var commandHash = new VerdictHash(0);
-        var verdictHash = new VerdictHash(0);
+    void replaysReleasedLogWithOriginalDecisions() {
+        var commandHash = new DecisionHash(0);
+        var decisionHash = new DecisionHash(0);
 
         for (int step = 0; step < 20_000; step++) {
             byte[] command = LockCommand.Proposal.CODEC.encode(new LockCommand.Proposal(step, createRandomCommand()));
             state.apply(command);
             commandHash.add(Arrays.hashCode(command));
-            verdictHash.add(state.getLastVerdict());
+            decisionHash.add(state.getLastDecision());
             if (step % 5000 == 0) {
                 state.restoreSnapshot(
                         state.takeSnapshot().stream().map(Supplier::get).toList());
             }
         }
 
-        assertThat(List.of(commandHash.getValue(), verdictHash.getValue()))
+        assertThat(List.of(commandHash.getValue(), decisionHash.getValue()))
                 .containsExactly(-5478935275159142628L, -1922699059789872184L);
     }
 

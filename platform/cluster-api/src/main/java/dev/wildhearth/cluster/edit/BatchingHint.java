@@ -8,8 +8,8 @@ package dev.wildhearth.cluster.edit;
  * @param urgentActionBits the actions that usually wait for a lease, which overlaps the worker's timer and should not
  *     follow the gateway's
  */
-public record BatchAdvice(int intervalMicros, long urgentActionBits) {
-    public static final BatchAdvice NONE = new BatchAdvice(0, 0);
+public record BatchingHint(int intervalMicros, long urgentActionBits) {
+    public static final BatchingHint NONE = new BatchingHint(0, 0);
 
     /** Returns the index of an action's bit, which several actions may share. */
     public static int getBitIndex(int actionId) {

@@ -1,7 +1,7 @@
-package dev.wildhearth.consensus.verdict;
+package dev.wildhearth.consensus.decision;
 
 import dev.wildhearth.consensus.Replica;
-import dev.wildhearth.consensus.verdict.HashedStateMachine.Sample;
+import dev.wildhearth.consensus.decision.HashedStateMachine.Sample;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
@@ -15,10 +15,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a replica's verdict hash with those of the other voters, and terminates the node if it differs from a
+ * Compares a replica's decision hash with those of the other voters, and terminates the node if it differs from a
  * majority. If two replicas differ and no majority decides between them, both terminate, since either may be wrong.
  */
-public final class VerdictMonitor {
+public final class DecisionMonitor {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
     /** How many periods a difference may remain undecided. Counting periods discounts a pause of this process. */
@@ -83,22 +83,22 @@ public final class VerdictMonitor {
 
     private int undecidedPeriodCount;
 
-    private VerdictMonitor(NodeContext context, HashedStateMachine state, Replica replica) {
+    private DecisionMonitor(NodeContext context, HashedStateMachine state, Replica replica) {
         this.context = context;
         this.state = state;
         this.replica = replica;
         protocol = Protocol.of(
-                "verdicts", 1, Sample.class, Sample.class, context.nodeId().role());
+                "decisions", 1, Sample.class, Sample.class, context.nodeId().role());
     }
 
-    /** Starts a replica of {@code stateMachine} whose verdicts are compared with those of its peers. */
+    /** Starts a replica of {@code stateMachine} whose decisions are compared with those of its peers. */
     public static Replica startReplica(
             NodeContext context,
             Replica.Factory factory,
             DecidingStateMachine stateMachine,
             Replica.LeadershipListener listener) {
         var state = new HashedStateMachine(stateMachine);
-        var monitor = new VerdictMonitor(context, state, factory.startReplica(state, listener));
+        var monitor = new DecisionMonitor(context, state, factory.startReplica(state, listener));
         context.network().listen(monitor.protocol, connection -> monitor.new PeerState(connection.getPeer()));
         context.loop().scheduleRepeating(PERIOD, monitor::runPeriod);
         return monitor.replica;
@@ -136,12 +136,12 @@ public final class VerdictMonitor {
             undecidedPeriodCount = 0;
         } else if (2 * differingPeers.size() > voters.size()) {
             throw new IllegalStateException(
-                    ("this replica's verdicts differ from the majority's; empty its data directory and restart it: "
+                    ("this replica's decisions differ from the majority's; empty its data directory and restart it: "
                                     + "node=%s commandCount=%d differingPeers=%s")
                             .formatted(context.nodeId(), undecidedCount, differingPeers));
         } else if (++undecidedPeriodCount > MAX_UNDECIDED_PERIODS) {
             throw new IllegalStateException(
-                    ("this replica's verdicts differ from a peer's, and no majority decides; start all replicas: "
+                    ("this replica's decisions differ from a peer's, and no majority decides; start all replicas: "
                                     + "node=%s commandCount=%d voters=%s")
                             .formatted(context.nodeId(), undecidedCount, voters));
         }

@@ -13,7 +13,7 @@ import java.util.StringJoiner;
  * @param violations a bounded number of examples of each
  * @param statistics how much was checked
  */
-public record Verdict(
+public record CheckResult(
         Map<Invariant, Long> violationCounts, List<Violation> violations, SortedMap<String, Long> statistics) {
     /** One violation, whose message names the edit or resource and the values. */
     public record Violation(Invariant invariant, String message) {
