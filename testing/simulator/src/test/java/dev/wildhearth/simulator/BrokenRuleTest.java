@@ -21,6 +21,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.fault.RowDamage;
+import dev.wildhearth.simulator.storage.SingleCopyAssembly;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.worker.context.WorkerSettings;

@@ -20,20 +20,20 @@ import java.util.function.Consumer;
  *
  * @param observer receives the previous counts of each complete run, whether or not that run is committed
  */
-record CounterRule(Consumer<List<Integer>> observer) implements Rule<CounterRule.Command, ActionTransaction> {
-    static final int ACTION_ID = 2000;
+public record CounterRule(Consumer<List<Integer>> observer) implements Rule<CounterRule.Command, ActionTransaction> {
+    public static final int ACTION_ID = 2000;
 
     /** The size that selects a chunk's block counter. */
-    static final int BLOCK = 0;
+    public static final int BLOCK = 0;
 
     private static final Codec<Command> CODEC = Codecs.derive(Command.class);
 
     /** A counter, and the size at which it is stored again. */
-    record Counter(int chunkIndex, int dataBytes) {}
+    public record Counter(int chunkIndex, int dataBytes) {}
 
     /** A query is rejected, with the counts as its reason. */
-    record Command(List<Counter> counters, boolean isQuery) {
-        Action toAction() {
+    public record Command(List<Counter> counters, boolean isQuery) {
+        public Action toAction() {
             return new Action(ACTION_ID, ByteString.copyFrom(CODEC.encode(this)), null);
         }
     }

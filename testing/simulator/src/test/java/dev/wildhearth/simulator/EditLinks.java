@@ -10,12 +10,12 @@ import dev.wildhearth.runtime.Protocol;
 import java.util.function.BiConsumer;
 
 /** Lets a test drop or duplicate the messages from a gateway to a worker. */
-final class EditLinks {
+public final class EditLinks {
     private EditLinks() {}
 
     /** Returns the context in which {@code sender} runs instead of {@link Connection#send} on each such link. */
     @SuppressWarnings("unchecked")
-    static NodeContext interceptRequests(
+    public static NodeContext interceptRequests(
             NodeContext node, BiConsumer<Connection<EditProtocol.Requests>, EditProtocol.Requests> sender) {
         Network network = Proxies.replaceMethod(Network.class, node.network(), "connect", arguments -> {
             Connection<?> connection = node.network()

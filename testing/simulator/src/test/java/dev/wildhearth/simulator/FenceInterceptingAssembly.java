@@ -9,15 +9,15 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 
 /** Lets a test decide what a worker is told about each of its committed fences. */
-final class FenceInterceptingAssembly extends ServerAssembly {
+public final class FenceInterceptingAssembly extends ServerAssembly {
     /** Runs instead of {@code worker.onFenced}. */
-    interface Interceptor {
+    public interface Interceptor {
         void onFenced(CommitStream.Listener worker, ResourceId resourceId, FencingToken token, long minReadPosition);
     }
 
     private final Interceptor interceptor;
 
-    FenceInterceptingAssembly(NodeContext context, WorldSettings world, Interceptor interceptor) {
+    public FenceInterceptingAssembly(NodeContext context, WorldSettings world, Interceptor interceptor) {
         super(context, world);
         this.interceptor = interceptor;
     }

@@ -19,17 +19,17 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-final class JavaSdkDriver implements SdkDriver, ClientListener {
+public final class JavaSdkDriver implements SdkDriver, ClientListener {
     private final WildhearthClient client;
     private final WorldView view = new WorldView();
     private final Consumer<ServerFrame> frameConsumer;
 
-    JavaSdkDriver(PlayerTransport host, Transport transport, String token, Consumer<ServerFrame> frameConsumer) {
+    public JavaSdkDriver(PlayerTransport host, Transport transport, String token, Consumer<ServerFrame> frameConsumer) {
         this(host, transport, token, frameConsumer, _ -> List.of());
     }
 
     /** The listeners that {@code listenerFactory} creates for the view receive each frame after it. */
-    JavaSdkDriver(
+    public JavaSdkDriver(
             PlayerTransport host,
             Transport transport,
             String token,

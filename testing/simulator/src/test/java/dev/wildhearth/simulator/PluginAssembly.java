@@ -19,20 +19,20 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Gives every worker one plug-in besides the built-in rules. */
-class PluginAssembly extends ServerAssembly {
+public class PluginAssembly extends ServerAssembly {
     private final GamePlugin plugin;
 
-    PluginAssembly(NodeContext context, WorldSettings world, GamePlugin plugin) {
+    public PluginAssembly(NodeContext context, WorldSettings world, GamePlugin plugin) {
         super(context, world);
         this.plugin = plugin;
     }
 
-    static TestCluster startCluster(SimulationSettings settings, GamePlugin plugin) {
+    public static TestCluster startCluster(SimulationSettings settings, GamePlugin plugin) {
         return new TestCluster(settings, (context, world) -> new PluginAssembly(context, world, plugin));
     }
 
     /** Creates a rule without {@link Rule#authorize}, whose payload is one integer. */
-    static <T extends Transaction> Rule<Integer, T> createRule(
+    public static <T extends Transaction> Rule<Integer, T> createRule(
             BiConsumer<Integer, ResourceDeclaration> declaration, BiConsumer<Integer, T> body) {
         return new Rule<>() {
             @Override
@@ -52,11 +52,11 @@ class PluginAssembly extends ServerAssembly {
         };
     }
 
-    static byte[] encodePayload(int payload) {
+    public static byte[] encodePayload(int payload) {
         return ByteBuffer.allocate(Integer.BYTES).putInt(payload).array();
     }
 
-    static Action createAction(int actionId, int payload) {
+    public static Action createAction(int actionId, int payload) {
         return new Action(actionId, ByteString.copyFrom(encodePayload(payload)), null);
     }
 

@@ -10,15 +10,15 @@ import java.lang.reflect.Proxy;
 import java.util.function.Consumer;
 
 /** Replaces one method of an object, so that a test can break a rule without a switch in production code. */
-final class Proxies {
+public final class Proxies {
     /** Runs instead of the replaced method. */
-    interface Replacement {
+    public interface Replacement {
         Object invokeMethod(Object[] arguments) throws Exception;
     }
 
     private Proxies() {}
 
-    static NodeContext replaceDevices(NodeContext node, Network network, Disk disk) {
+    public static NodeContext replaceDevices(NodeContext node, Network network, Disk disk) {
         return new NodeContext(
                 node.nodeId(),
                 node.loop(),
@@ -30,7 +30,7 @@ final class Proxies {
                 node.slowNodes());
     }
 
-    static <T> T replaceMethod(Class<T> type, T target, String methodName, Replacement replacement) {
+    public static <T> T replaceMethod(Class<T> type, T target, String methodName, Replacement replacement) {
         assertThat(type.getMethods()).anyMatch(method -> method.getName().equals(methodName));
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
@@ -44,7 +44,7 @@ final class Proxies {
                 }));
     }
 
-    static <T> T replaceVoidMethod(Class<T> type, T target, String methodName, Consumer<Object[]> replacement) {
+    public static <T> T replaceVoidMethod(Class<T> type, T target, String methodName, Consumer<Object[]> replacement) {
         return replaceMethod(type, target, methodName, arguments -> {
             replacement.accept(arguments);
             return null;

@@ -10,6 +10,7 @@ import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.undo.UndoOperator;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
@@ -28,40 +29,40 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A simulated cluster whose players run arbitrary transactions, with pumps and falling sand, for tests of undo. */
-final class ScriptedWorld implements AutoCloseable {
-    static final long ADMIN_ID = 1;
-    static final long OWNER_ID = PlayerTransport.FIRST_TELEPORTING_PLAYER_ID + 1;
-    static final long THIEF_ID = OWNER_ID + 1;
-    static final long HOLDER_ID = OWNER_ID + 2;
-    static final long CUSTOMER_ID = OWNER_ID + 3;
-    static final List<Long> PLAYER_IDS = List.of(OWNER_ID, THIEF_ID, HOLDER_ID, CUSTOMER_ID);
+public final class ScriptedWorld implements AutoCloseable {
+    public static final long ADMIN_ID = 1;
+    public static final long OWNER_ID = PlayerTransport.FIRST_TELEPORTING_PLAYER_ID + 1;
+    public static final long THIEF_ID = OWNER_ID + 1;
+    public static final long HOLDER_ID = OWNER_ID + 2;
+    public static final long CUSTOMER_ID = OWNER_ID + 3;
+    public static final List<Long> PLAYER_IDS = List.of(OWNER_ID, THIEF_ID, HOLDER_ID, CUSTOMER_ID);
 
-    static final int GOLD = NaturalBlocks.GOLD_ORE;
-    static final int STONE = NaturalBlocks.STONE;
+    public static final int GOLD = NaturalBlocks.GOLD_ORE;
+    public static final int STONE = NaturalBlocks.STONE;
 
     /** Has a stack limit of 16. */
-    static final int STEEL = 70_000;
+    public static final int STEEL = 70_000;
 
     private static final int ACTION_ID = 5000;
     private static final int PUMP_RULE_ID = 5001;
     private static final int SAND_RULE_ID = 5002;
 
-    final TestCluster cluster;
-    final UndoOperator operator;
+    public final TestCluster cluster;
+    public final UndoOperator operator;
     private final ComparisonOperator logOperator;
     private final Map<Long, PlayerClient> clients = new HashMap<>();
     private Consumer<ActionTransaction> body = _ -> {};
     private long startPosition;
 
-    ScriptedWorld() {
+    public ScriptedWorld() {
         this(SimulationSettings.DEFAULTS);
     }
 
-    ScriptedWorld(SimulationSettings settings) {
+    public ScriptedWorld(SimulationSettings settings) {
         this(settings, _ -> {});
     }
 
-    ScriptedWorld(SimulationSettings settings, GamePlugin plugin) {
+    public ScriptedWorld(SimulationSettings settings, GamePlugin plugin) {
         cluster = PluginAssembly.startCluster(settings, registry -> {
             registerRules(registry);
             plugin.registerRules(registry);
@@ -72,12 +73,12 @@ final class ScriptedWorld implements AutoCloseable {
     }
 
     /** Returns a position in the air. */
-    static BlockPosition createPosition(int x) {
+    public static BlockPosition createPosition(int x) {
         return new BlockPosition(x, 240, 4);
     }
 
     /** Returns a machine that moves one gold in each tick. */
-    static Machine createPump(BlockPosition source, BlockPosition target) {
+    public static Machine createPump(BlockPosition source, BlockPosition target) {
         return new Machine(
                 PUMP_RULE_ID,
                 "pump",
@@ -85,44 +86,44 @@ final class ScriptedWorld implements AutoCloseable {
                 PluginAssembly.encodePayload((source.x() << 16) | target.x()));
     }
 
-    static ItemStack createStack(int type, int count) {
+    public static ItemStack createStack(int type, int count) {
         return count == 0 ? ItemStack.EMPTY : ItemStack.of(type, count);
     }
 
-    static void createItems(Transaction transaction, Inventory container, int type, int count) {
+    public static void createItems(Transaction transaction, Inventory container, int type, int count) {
         transaction.declareCreated(createStack(type, count));
         container.addItems(createStack(type, count));
     }
 
-    static void destroyItems(Transaction transaction, Inventory container, int type, int count) {
+    public static void destroyItems(Transaction transaction, Inventory container, int type, int count) {
         container.removeItems(createStack(type, count));
         transaction.declareDestroyed(createStack(type, count));
     }
 
-    boolean tryEdit(long playerId, Consumer<ActionTransaction> newBody) {
+    public boolean tryEdit(long playerId, Consumer<ActionTransaction> newBody) {
         body = newBody;
         return cluster.runEdit(
                         clients.computeIfAbsent(playerId, cluster::logIn), PluginAssembly.createAction(ACTION_ID, 0))
                 .isSaved();
     }
 
-    void saveEdit(long playerId, Consumer<ActionTransaction> newBody) {
+    public void saveEdit(long playerId, Consumer<ActionTransaction> newBody) {
         body = newBody;
         saveAction(playerId, PluginAssembly.createAction(ACTION_ID, 0));
     }
 
-    void saveAction(long playerId, Action action) {
+    public void saveAction(long playerId, Action action) {
         cluster.saveEdit(clients.computeIfAbsent(playerId, cluster::logIn), action);
     }
 
-    <T> T runQuery(Function<Transaction, T> query) {
+    public <T> T runQuery(Function<Transaction, T> query) {
         var results = new ArrayList<T>();
         saveEdit(ADMIN_ID, transaction -> results.add(query.apply(transaction)));
         return results.getLast();
     }
 
     /** Returns the position of a new shared container with four slots. */
-    BlockPosition createChest(int x, int itemType, int itemCount) {
+    public BlockPosition createChest(int x, int itemType, int itemCount) {
         BlockPosition position = createPosition(x);
         saveEdit(ADMIN_ID, transaction -> {
             transaction.setBlock(position, STONE);
@@ -135,15 +136,15 @@ final class ScriptedWorld implements AutoCloseable {
         return position;
     }
 
-    void grantItems(long playerId, int type, int count) {
+    public void grantItems(long playerId, int type, int count) {
         saveEdit(ADMIN_ID, transaction -> createItems(transaction, transaction.getInventory(playerId), type, count));
     }
 
-    void consumeItems(long playerId, int type, int count) {
+    public void consumeItems(long playerId, int type, int count) {
         saveEdit(ADMIN_ID, transaction -> destroyItems(transaction, transaction.getInventory(playerId), type, count));
     }
 
-    void withdrawItems(long playerId, BlockPosition chest, int type, int count) {
+    public void withdrawItems(long playerId, BlockPosition chest, int type, int count) {
         saveEdit(
                 playerId,
                 transaction -> transaction
@@ -151,7 +152,7 @@ final class ScriptedWorld implements AutoCloseable {
                         .moveItems(ItemStack.of(type, count), transaction.getActorInventory()));
     }
 
-    void depositItems(long playerId, BlockPosition chest, int type, int count) {
+    public void depositItems(long playerId, BlockPosition chest, int type, int count) {
         saveEdit(
                 playerId,
                 transaction -> transaction
@@ -160,7 +161,7 @@ final class ScriptedWorld implements AutoCloseable {
     }
 
     /** The recipient is the edit's author, as in a trade. */
-    void giveGold(long senderId, long recipientId, int count) {
+    public void giveGold(long senderId, long recipientId, int count) {
         saveEdit(
                 recipientId,
                 transaction -> transaction
@@ -168,39 +169,39 @@ final class ScriptedWorld implements AutoCloseable {
                         .moveItems(ItemStack.of(GOLD, count), transaction.getActorInventory()));
     }
 
-    long countItems(long playerId, int type) {
+    public long countItems(long playerId, int type) {
         return runQuery(transaction -> transaction.getInventory(playerId).countItems(ItemStack.of(type, 1)));
     }
 
-    long countItems(BlockPosition chest, int type) {
+    public long countItems(BlockPosition chest, int type) {
         return runQuery(transaction -> transaction.getContainer(chest).countItems(ItemStack.of(type, 1)));
     }
 
-    List<Integer> readBlocks(List<BlockPosition> positions) {
+    public List<Integer> readBlocks(List<BlockPosition> positions) {
         return runQuery(
                 transaction -> positions.stream().map(transaction::getBlock).toList());
     }
 
-    long fetchLogPosition() {
+    public long fetchLogPosition() {
         return cluster.fetchLogStatus(logOperator).position();
     }
 
     /** Excludes the edits so far from the selections. */
-    void startSelection() {
+    public void startSelection() {
         startPosition = fetchLogPosition();
     }
 
-    UndoSelection selectPlayer(long playerId) {
+    public UndoSelection selectPlayer(long playerId) {
         return UndoSelection.ofPlayers(List.of(playerId)).withAfterPosition(startPosition);
     }
 
-    UndoSelection selectChunk(BlockPosition position) {
+    public UndoSelection selectChunk(BlockPosition position) {
         return UndoSelection.ofArea(new ChunkRectangle(
                         position.getChunkId().getChunkX(), position.getChunkId().getChunkZ(), 1, 1))
                 .withAfterPosition(startPosition);
     }
 
-    UndoReport revertThief() {
+    public UndoReport revertThief() {
         return operator.revertEdits(selectPlayer(THIEF_ID));
     }
 

@@ -10,7 +10,7 @@ import dev.wildhearth.simulator.cluster.PlayerTransport;
 import java.util.function.Consumer;
 
 /** The calls that both SDKs have, so that one test can run with either. */
-interface SdkDriver {
+public interface SdkDriver {
     interface Factory {
         /** Starts a login. {@code onFrame} receives each frame that the SDK has applied. */
         SdkDriver startClient(PlayerTransport host, Transport transport, String token, Consumer<ServerFrame> onFrame);
@@ -18,7 +18,7 @@ interface SdkDriver {
 
     /** {@code value} is a block's type or the item count of all slots, and 0 for an absent part. */
     record PartState(PartStatus status, int value) {
-        boolean isCurrent() {
+        public boolean isCurrent() {
             return status == PartStatus.CURRENT;
         }
     }

@@ -48,29 +48,30 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** A serving simulated cluster for scripted scenarios, whose history the checker can verify. */
-final class TestCluster implements AutoCloseable {
-    final Simulation simulation;
-    final SimulatedCluster servers;
-    final LinkFaults links;
+public final class TestCluster implements AutoCloseable {
+    public final Simulation simulation;
+    public final SimulatedCluster servers;
+    public final LinkFaults links;
 
     private final RunEvidence evidence;
     private final List<Runnable> finalViewRecorders = new ArrayList<>();
     private final PlacementView placement;
     private final List<PlayerClient> clients = new ArrayList<>();
 
-    TestCluster() {
+    public TestCluster() {
         this(SimulationSettings.DEFAULTS);
     }
 
-    TestCluster(SimulationSettings settings) {
+    public TestCluster(SimulationSettings settings) {
         this(settings, ServerAssembly::new);
     }
 
-    TestCluster(SimulationSettings settings, BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
+    public TestCluster(
+            SimulationSettings settings, BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
         this(new Simulation(1), settings, assemblyFactory);
     }
 
-    TestCluster(
+    public TestCluster(
             Simulation simulation,
             SimulationSettings settings,
             BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
@@ -83,15 +84,15 @@ final class TestCluster implements AutoCloseable {
         servers.getNodeIds(Role.WORKER).forEach(this::waitUntilOwningAreas);
     }
 
-    static NodeId getWorkerId(int workerIndex) {
+    public static NodeId getWorkerId(int workerIndex) {
         return new NodeId(Role.WORKER, workerIndex);
     }
 
-    static Items createStone(int count) {
+    public static Items createStone(int count) {
         return Actions.createItems(NaturalBlocks.STONE, count);
     }
 
-    static SimulationSettings createSettings(Duration idleLeaseTimeout, int maxQueuedRequests) {
+    public static SimulationSettings createSettings(Duration idleLeaseTimeout, int maxQueuedRequests) {
         WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
         return SimulationSettings.DEFAULTS.withWorker(new WorkerSettings(
                 defaults.partitionCheck(),
@@ -104,7 +105,7 @@ final class TestCluster implements AutoCloseable {
                 SimulationSettings.DEFAULTS.worker().limits()));
     }
 
-    static SimulationSettings createSettings(Duration batchInterval) {
+    public static SimulationSettings createSettings(Duration batchInterval) {
         WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
         return SimulationSettings.DEFAULTS.withWorker(new WorkerSettings(
                 defaults.partitionCheck(),
@@ -117,7 +118,7 @@ final class TestCluster implements AutoCloseable {
                 defaults.limits()));
     }
 
-    static SimulationSettings createSettings(int workerCount, WorkerLimits limits) {
+    public static SimulationSettings createSettings(int workerCount, WorkerLimits limits) {
         WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
         return SimulationSettings.DEFAULTS
                 .withWorkerCount(workerCount)
@@ -133,7 +134,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Returns a position above the terrain in the {@code chunkIndex}-th chunk from the world's corner. */
-    static Position createChunkPosition(int chunkIndex, int y) {
+    public static Position createChunkPosition(int chunkIndex, int y) {
         int sideChunks = SimulationSettings.WORLD_SIDE_CHUNKS;
         return Actions.createPosition(
                 chunkIndex % sideChunks * BlockPosition.CHUNK_SIDE,
@@ -141,19 +142,19 @@ final class TestCluster implements AutoCloseable {
                 chunkIndex / sideChunks * BlockPosition.CHUNK_SIDE);
     }
 
-    static BlockPosition toBlockPosition(Position position) {
+    public static BlockPosition toBlockPosition(Position position) {
         return new BlockPosition(position.getX(), position.getY(), position.getZ());
     }
 
-    void saveEdits(PlayerClient client, List<Action> actions) {
+    public void saveEdits(PlayerClient client, List<Action> actions) {
         actions.stream().map(client.getSdk()::submitAsync).toList().forEach(this::waitUntilSaved);
     }
 
-    EditResult runEdit(PlayerClient client, Action action) {
+    public EditResult runEdit(PlayerClient client, Action action) {
         return waitForResult(client.getSdk().submitAsync(action));
     }
 
-    LogStatus fetchLogStatus(ComparisonOperator operator) {
+    public LogStatus fetchLogStatus(ComparisonOperator operator) {
         var status = new CompletableFuture<LogStatus>();
         operator.getLog().fetchStatus(status::complete);
         waitUntil(status::isDone);
@@ -161,18 +162,18 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Logs in through the first gateway. */
-    PlayerClient logIn(long playerId) {
+    public PlayerClient logIn(long playerId) {
         PlayerClient client = startClient(playerId, 0);
         waitUntil(client.getSdk()::isConnected);
         return client;
     }
 
     /** The client follows no redirect. */
-    PlayerClient startClient(long playerId, int gatewayIndex) {
+    public PlayerClient startClient(long playerId, int gatewayIndex) {
         return startClient(playerId, gatewayIndex, false);
     }
 
-    PlayerClient startClient(long playerId, int gatewayIndex, boolean followsRedirects) {
+    public PlayerClient startClient(long playerId, int gatewayIndex, boolean followsRedirects) {
         ClientSettings settings = ClientSettings.DEFAULTS
                 .withViewRadiusChunks(1)
                 .withInitialGatewayIndex(gatewayIndex)
@@ -180,7 +181,7 @@ final class TestCluster implements AutoCloseable {
         return startClient(playerId, settings, followsRedirects);
     }
 
-    PlayerClient startClient(long playerId, ClientSettings settings, ClientListener... listeners) {
+    public PlayerClient startClient(long playerId, ClientSettings settings, ClientListener... listeners) {
         return startClient(playerId, settings, false, listeners);
     }
 
@@ -194,24 +195,24 @@ final class TestCluster implements AutoCloseable {
      * Returns the listeners that include a client in {@link #verifyRun}, if {@link #startClient} has not started it. The
      * client must end the run at {@code finalPosition}.
      */
-    List<ClientListener> createRecorders(long playerId, WorldView view, Position finalPosition) {
+    public List<ClientListener> createRecorders(long playerId, WorldView view, Position finalPosition) {
         var recorder = evidence.getHistory().createListener(playerId, PlayerTransport.listPermissions(playerId));
         finalViewRecorders.add(() -> recorder.recordFinalView(finalPosition));
         return List.of(recorder, servers.getPartialEditChecker().createListener(playerId, view));
     }
 
-    ClusterNode findLeader(Role role) {
+    public ClusterNode findLeader(Role role) {
         List<ClusterNode> replicas = servers.getNodes(role);
         waitUntil(() -> replicas.stream().anyMatch(ClusterNode::isLeader));
         return replicas.stream().filter(ClusterNode::isLeader).findFirst().orElseThrow();
     }
 
-    ClusterNode getWorker(int workerIndex) {
+    public ClusterNode getWorker(int workerIndex) {
         return servers.getNode(getWorkerId(workerIndex));
     }
 
     /** Returns the stores of a resource's partition, unless a copy has moved. */
-    List<NodeId> listInitialStores(ResourceId resourceId) {
+    public List<NodeId> listInitialStores(ResourceId resourceId) {
         WorldSettings world = servers.getSettings().world();
         return PartitionMap.createInitial(simulation.getTopology(), world.partitionCount())
                 .assignments()
@@ -220,21 +221,21 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Returns a player id above 1 whose record has a copy outside {@code stores}. */
-    long findPlayerOnOtherStores(List<NodeId> stores) {
+    public long findPlayerOnOtherStores(List<NodeId> stores) {
         return LongStream.range(2, 100)
                 .filter(playerId -> !stores.containsAll(listInitialStores(ResourceId.ofPlayer(playerId))))
                 .findFirst()
                 .orElseThrow();
     }
 
-    NodeId findOwner(Position position) {
+    public NodeId findOwner(Position position) {
         return placement
                 .findOwner(AreaId.ofChunk(new BlockPosition(position.getX(), 0, position.getZ()).getChunkId()))
                 .orElse(null);
     }
 
     /** Returns a position above the terrain in an area that {@code workerId} owns. */
-    Optional<Position> findOwnedPosition(NodeId workerId) {
+    public Optional<Position> findOwnedPosition(NodeId workerId) {
         int sideAreas = SimulationSettings.WORLD_SIDE_CHUNKS / AreaId.SIDE_CHUNKS;
         int areaSideBlocks = AreaId.SIDE_CHUNKS * BlockPosition.CHUNK_SIDE;
         return IntStream.range(0, sideAreas * sideAreas)
@@ -245,7 +246,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Changes the anchor of {@code action}, so that gateways send it to the given worker. */
-    Action routeToWorker(int workerIndex, Action action) {
+    public Action routeToWorker(int workerIndex, Action action) {
         return new Action(
                 action.actionId(),
                 action.payload(),
@@ -254,27 +255,27 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Submits {@code action}, and runs for long enough that it completes unless it must wait. */
-    CompletableFuture<EditResult> startEdit(PlayerClient client, Action action) {
+    public CompletableFuture<EditResult> startEdit(PlayerClient client, Action action) {
         CompletableFuture<EditResult> result = client.getSdk().submitAsync(action);
         runMillis(50);
         return result;
     }
 
-    void saveEdit(PlayerClient client, Action action) {
+    public void saveEdit(PlayerClient client, Action action) {
         waitUntilSaved(client.getSdk().submitAsync(action));
     }
 
-    void waitUntilSaved(CompletableFuture<EditResult> result) {
+    public void waitUntilSaved(CompletableFuture<EditResult> result) {
         assertThat(waitForResult(result)).matches(EditResult::isSaved, "is saved");
     }
 
-    EditResult waitForResult(CompletableFuture<EditResult> result) {
+    public EditResult waitForResult(CompletableFuture<EditResult> result) {
         waitUntil(result::isDone);
         return result.join();
     }
 
     /** Returns the number of items that {@code viewer} sees in a container. */
-    int countItems(PlayerClient viewer, Position container) {
+    public int countItems(PlayerClient viewer, Position container) {
         viewer.getSdk().openContainer(container);
         waitUntil(() -> viewer.getView().getContainer(container).isPresent());
         runMillis(200);
@@ -286,39 +287,39 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Steps the wall clocks of all servers. */
-    void stepWallClocks(Duration step) {
+    public void stepWallClocks(Duration step) {
         servers.getNodes().forEach(node -> node.getMachine().getClock().stepWallClock(step));
     }
 
-    void restartAfterPowerLoss() {
+    public void restartAfterPowerLoss() {
         servers.getNodes().forEach(ClusterNode::losePower);
         servers.getNodes().forEach(ClusterNode::ensureRunning);
         servers.waitUntilServing();
         runMillis(3000);
     }
 
-    void waitUntilOwningAreas(NodeId workerId) {
+    public void waitUntilOwningAreas(NodeId workerId) {
         servers.waitUntil(
                 () -> findOwnedPosition(workerId).isPresent(), () -> "worker owns no area: workerId=" + workerId);
     }
 
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         simulation.waitUntil(condition, LIVENESS_TIMEOUT);
     }
 
-    void runMillis(long millis) {
+    public void runMillis(long millis) {
         simulation.runFor(Duration.ofMillis(millis));
     }
 
     /** Returns the simulated time that {@code action} takes. */
-    Duration measureDuration(Runnable action) {
+    public Duration measureDuration(Runnable action) {
         long startNanos = simulation.getNowNanos();
         action.run();
         return Duration.ofNanos(simulation.getNowNanos() - startNanos);
     }
 
     /** Ends the run. Every fault must have been reversed. */
-    CheckResult verifyRun() {
+    public CheckResult verifyRun() {
         servers.waitUntilServing();
         servers.waitUntilReplicated();
         runMillis(3000);
@@ -327,7 +328,7 @@ final class TestCluster implements AutoCloseable {
         return evidence.verifyRun();
     }
 
-    void assertInvariantsHold() {
+    public void assertInvariantsHold() {
         assertThat(verifyRun().violations()).isEmpty();
     }
 

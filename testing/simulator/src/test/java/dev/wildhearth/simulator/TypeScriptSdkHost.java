@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs the TypeScript SDK on the simulation's clock and network. See sdk/client-typescript/test/simulated-host.ts. */
-final class TypeScriptSdkHost implements SdkDriver.Factory, AutoCloseable {
+public final class TypeScriptSdkHost implements SdkDriver.Factory, AutoCloseable {
     private static final Map<String, EditResult.Status> STATUSES = Map.of(
             "saved", EditResult.Status.SAVED,
             "rejected", EditResult.Status.REJECTED,
@@ -43,7 +43,7 @@ final class TypeScriptSdkHost implements SdkDriver.Factory, AutoCloseable {
     /** The answer to the last read. */
     private SdkDriver.PartState partState;
 
-    TypeScriptSdkHost(Simulation simulation) throws IOException {
+    public TypeScriptSdkHost(Simulation simulation) throws IOException {
         this.simulation = simulation;
         String seed = Integer.toString(simulation.getRandom().nextInt());
         process = new ProcessBuilder("node", "--import", "tsx", "sdk/client-typescript/test/simulated-host.ts", seed)

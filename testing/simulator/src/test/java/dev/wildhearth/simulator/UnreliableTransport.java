@@ -4,18 +4,19 @@ import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
+import dev.wildhearth.simulator.player.WalkTrace;
 import java.time.Duration;
 import java.util.ArrayDeque;
 
 /** A player's link that can stall in each direction, and whose connections can be reset. */
-final class UnreliableTransport implements Transport {
+public final class UnreliableTransport implements Transport {
     /** Runs tasks in order, and none during a stall. */
-    final class Direction {
+    public final class Direction {
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         private boolean isStalled;
 
         /** Has no effect during a stall. */
-        void startStall(Duration duration) {
+        public void startStall(Duration duration) {
             if (!isStalled) {
                 isStalled = true;
                 host.schedule(duration, () -> {
@@ -37,20 +38,20 @@ final class UnreliableTransport implements Transport {
         }
     }
 
-    final Direction uplink = new Direction();
-    final Direction downlink = new Direction();
+    public final Direction uplink = new Direction();
+    public final Direction downlink = new Direction();
 
     private final PlayerTransport host;
     private final WalkTrace trace;
     private Link lastLink;
 
-    UnreliableTransport(PlayerTransport host, WalkTrace trace) {
+    public UnreliableTransport(PlayerTransport host, WalkTrace trace) {
         this.host = host;
         this.trace = trace;
     }
 
     /** Discards the stalled frames. With {@code isHalfOpen}, the gateway is not notified. */
-    void resetConnection(boolean isHalfOpen) {
+    public void resetConnection(boolean isHalfOpen) {
         lastLink.isReset = true;
         if (!isHalfOpen) {
             lastLink.connection.close();
@@ -58,7 +59,7 @@ final class UnreliableTransport implements Transport {
         lastLink.reportClose("connection reset");
     }
 
-    int getLastGatewayIndex() {
+    public int getLastGatewayIndex() {
         return lastLink.gatewayIndex;
     }
 
