@@ -38,3 +38,15 @@ So no test had to be shortened, and a scheduler of single classes was not needed
 - The linters compile into `target/lint`.
 - Eight process test classes take 170 to 290 s, and the others under 130 s. Failsafe can order by duration only from a statistics file that each run rewrites,
   so those eight have a tag and an execution of their own.
+
+The first concurrent run took 10 min 19 s, beside other builds that raised the load average to 170. Lint and the process tests each took just under 10 minutes of that.
+
+Failsafe adds each execution to its summary file, also across Maven runs, so a test that had failed once kept failing the build. The POM now deletes that file first.
+
+## Names
+
+`Verdict` now means only that a node is slow. A replica's result of a command is a *decision*, a store's conclusion from a comparison an *assessment*, and the checker
+returns a `CheckResult`. A *probe* goes to the lock replicas; the gateway sends *receipt requests*. The store that keeps a disputed copy is a *former holder*,
+and `LogWitness` became `QualifiedPosition`. The trace hashes of seeds 1 to 3 were unchanged in a rehearsal of these renames.
+
+The worker's tests could not move into the worker's module: they need the simulator, which depends on the worker, and Maven refuses that cycle even in test scope.
