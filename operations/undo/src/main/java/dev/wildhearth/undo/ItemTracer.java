@@ -108,8 +108,30 @@ final class ItemTracer {
             }
         }
         var tracedEffects = new ArrayList<EditEffect>();
-        effects.forEach(effect -> tracedEffects.add(traceEffect(effect)));
+        for (EditEffect effect : effects) {
+            tracedEffects.add(traceEffect(effect)
+                    .withAllowsPartialReversal(effect.allowsPartialReversal() && !isAuthorProtectedBuyer(effect)));
+        }
         return new Plan(tracedEffects, purchases);
+    }
+
+    /** A partial reversal may take from the author without a refund, which only a selected player must accept. */
+    private boolean isAuthorProtectedBuyer(EditEffect effect) {
+        if (selection.takesFromBuyers()
+                || effect.authorId() == 0
+                || selection.getPlayerIds().contains(effect.authorId())) {
+            return false;
+        }
+        var authorsAddedCounts = new HashMap<ItemStack, Long>();
+        effect.items().stream()
+                .filter(change -> effect.findOwnerId(change, log.findContainer(change.holding())) == effect.authorId())
+                .forEach(
+                        change -> authorsAddedCounts.merge(change.holding().item(), change.sumAddedCount(), Long::sum));
+        return authorsAddedCounts.values().stream().anyMatch(count -> count < 0)
+                && listDeposits(effect).stream()
+                        .anyMatch(deposit -> authorsAddedCounts.getOrDefault(
+                                        deposit.holding().item(), 0L)
+                                >= 0);
     }
 
     private EditEffect traceEffect(EditEffect effect) {

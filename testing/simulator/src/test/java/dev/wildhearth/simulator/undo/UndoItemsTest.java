@@ -269,6 +269,44 @@ class UndoItemsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5})
+    void restoreRevertsAPurchaseOnlyWithItsWholePrice(int spentCount) {
+        world.grantItems(CUSTOMER_ID, STONE, 5);
+        world.startSelection();
+        buyGold(CUSTOMER_ID);
+        if (spentCount > 0) {
+            world.withdrawItems(OWNER_ID, chest, STONE, spentCount);
+            world.consumeItems(OWNER_ID, STONE, spentCount);
+        }
+
+        world.operator.revertEdits(world.selectChunk(chest));
+
+        assertThat(world.countItems(CUSTOMER_ID, GOLD)).isEqualTo(spentCount > 0 ? 20 : 0);
+        assertThat(world.countItems(CUSTOMER_ID, STONE)).isEqualTo(spentCount > 0 ? 0 : 5);
+    }
+
+    @Test
+    void takesFromASelectedBuyerWhosePriceIsSpent() {
+        world.grantItems(THIEF_ID, STONE, 5);
+        world.startSelection();
+        buyGold(THIEF_ID);
+        world.withdrawItems(OWNER_ID, chest, STONE, 5);
+        world.consumeItems(OWNER_ID, STONE, 5);
+
+        world.revertThief();
+
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    private void buyGold(long playerId) {
+        world.saveEdit(playerId, transaction -> {
+            Inventory shop = transaction.getContainer(chest);
+            transaction.getActorInventory().moveItems(ItemStack.of(STONE, 5), shop);
+            shop.moveItems(ItemStack.of(GOLD, 20), transaction.getActorInventory());
+        });
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 5})
     void followsABuiltInTradeOnlyIfItIsAGift(int priceCount) {
         world.grantItems(CUSTOMER_ID, STONE, 5);
