@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Consecutive intervals around a requested time, divided before the first batch that a worker has stamped after that time.
@@ -29,8 +30,14 @@ final class TimeWindow {
     /** That of the first batch whose time contradicts its arrival time, its interval, or the time of an earlier batch. */
     private OptionalLong conflictPosition = OptionalLong.empty();
 
-    /** The leaders' clocks that agreed with the host's clock, or with a worker's at a time within the batch's interval. */
-    private final Set<Long> confirmedClockIds = new HashSet<>();
+    /** The leaders' clocks that agreed with the host's clock. */
+    private final Set<Long> hostConfirmedClockIds = new HashSet<>();
+
+    /** The leaders' clocks that agreed with a worker's at a time within the batch's interval. */
+    private final Set<Long> workerConfirmedClockIds = new HashSet<>();
+
+    /** The first batch for which a worker cannot confirm each leader's clock, because the two may share a wrong one. */
+    private final Map<Long, Long> disputedPositionsByClockId = new HashMap<>();
 
     /** The first batch whose time depends on each leader's clock. */
     private final Map<Long, Long> delayedPositionsByClockId = new HashMap<>();
@@ -128,14 +135,17 @@ final class TimeWindow {
     }
 
     private LongStream streamUnconfirmedPositions() {
-        return delayedPositionsByClockId.entrySet().stream()
-                .filter(entry -> !confirmedClockIds.contains(entry.getKey()))
+        return Stream.concat(
+                        delayedPositionsByClockId.entrySet().stream()
+                                .filter(entry -> !workerConfirmedClockIds.contains(entry.getKey())),
+                        disputedPositionsByClockId.entrySet().stream())
+                .filter(entry -> !hostConfirmedClockIds.contains(entry.getKey()))
                 .mapToLong(Map.Entry::getValue);
     }
 
     private void addFile(Interval interval, ChangeFile file, long afterPosition) throws IOException {
         Optional<List<ArrivalTime>> arrivalTimes = file.header().origin().arrivalTimes();
-        file.header().origin().confirmedClockId().ifPresent(confirmedClockIds::add);
+        file.header().origin().confirmedClockId().ifPresent(hostConfirmedClockIds::add);
         var arrivalsByPosition = new TreeMap<Long, ArrivalTime>();
         arrivalTimes.orElse(List.of()).forEach(arrival -> arrivalsByPosition.put(arrival.position(), arrival));
         file.readBatchTimes().tailMap(afterPosition + 1).forEach((position, workerMillis) -> {
@@ -167,7 +177,11 @@ final class TimeWindow {
         if (isLate || !interval.spansTime(millis)) {
             delayedPositionsByClockId.putIfAbsent(arrival.clockId(), position);
         } else {
-            confirmedClockIds.add(arrival.clockId());
+            workerConfirmedClockIds.add(arrival.clockId());
+        }
+        boolean isExcludedByArrival = workerMillis <= requestedMillis && requestedMillis < millis;
+        if (arrival.hasStepped() || isExcludedByArrival) {
+            disputedPositionsByClockId.putIfAbsent(arrival.clockId(), position);
         }
         return millis;
     }

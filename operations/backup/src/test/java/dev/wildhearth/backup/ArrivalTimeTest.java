@@ -64,6 +64,36 @@ class ArrivalTimeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {-15, 15})
+    void refusesTimeAfterStepOfClockThatLeaderAndWorkerShare(int stepSeconds) throws Exception {
+        world.advanceTime(IDLE_TIME);
+        world.logClockOffset = Duration.ofSeconds(stepSeconds);
+        world.setWorkerClockOffset(world.logClockOffset);
+        world.appendBatches(10);
+        world.logClockOffset = Duration.ZERO;
+        world.setWorkerClockOffset(Duration.ZERO);
+        finishSeries();
+
+        assertRefuses(getTimeAfter(7), "position 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTimeAtWhichLeaderAndOneOfTwoWorkersWereAhead(boolean startsWithOffset) throws Exception {
+        world.advanceTime(IDLE_TIME);
+        world.startsWithLogClockOffset = startsWithOffset;
+        world.logClockOffset = Duration.ofSeconds(15);
+        for (int index = 0; index < 10; index++) {
+            world.setWorkerClockOffset(index % 2 == 0 ? world.logClockOffset : Duration.ZERO);
+            world.appendBatches(1);
+        }
+        world.logClockOffset = Duration.ZERO;
+        finishSeries();
+
+        assertRefuses(getTimeAfter(7), "contradicts another clock");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoresEveryPositionAroundDelayedBatch(boolean endsFileDuringDelay) throws Exception {
         world.appendBatches(3);

@@ -81,6 +81,10 @@ final class InMemoryWorld implements ChangeSource {
 
     volatile boolean areJarsUnavailable;
     volatile Duration logClockOffset = Duration.ZERO;
+
+    /** Whether {@link #logClockOffset} is that of another leader since the start of its process, instead of a step. */
+    volatile boolean startsWithLogClockOffset;
+
     volatile Duration hostClockOffset = Duration.ZERO;
     volatile Runnable onRead = () -> {};
     volatile Runnable onFullBackup = () -> {};
@@ -227,7 +231,8 @@ final class InMemoryWorld implements ChangeSource {
                 .mapToObj(position -> {
                     long offsetMillis = getValue(logOffsetsByPosition, position).toMillis();
                     long millis = getTime(position).toEpochMilli() + offsetMillis;
-                    return new ArrivalTime(position - 1, millis, offsetMillis);
+                    return new ArrivalTime(
+                            position - 1, millis, offsetMillis, offsetMillis != 0 && !startsWithLogClockOffset);
                 })
                 .toList();
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** Decides when the leader records its time in the {@link ArrivalTable}. */
 final class ArrivalClock {
     private final EventLoop loop;
+    private final long initialClockId;
     private long lastEpoch = -1;
     private long lastMillis;
 
@@ -16,6 +17,7 @@ final class ArrivalClock {
 
     ArrivalClock(EventLoop loop) {
         this.loop = loop;
+        initialClockId = readClockId();
     }
 
     /** Returns the command that must precede a batch that arrives now. The command of an earlier {@code epoch} may have been dropped. */
@@ -26,7 +28,9 @@ final class ArrivalClock {
         }
         lastEpoch = epoch;
         lastMillis = millis;
-        return Optional.of(new LogCommand.RecordArrival(millis, readClockId()));
+        long currentClockId = readClockId();
+        boolean hasStepped = Math.abs(currentClockId - initialClockId) > ArrivalTime.PERIOD_MILLIS;
+        return Optional.of(new LogCommand.RecordArrival(millis, currentClockId, hasStepped));
     }
 
     long readClockId() {

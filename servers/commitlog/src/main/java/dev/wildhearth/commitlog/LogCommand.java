@@ -107,7 +107,7 @@ sealed interface LogCommand {
 
     /** Records the proposer's time for the batches that follow. */
     @Tag(81)
-    record RecordArrival(long wallClockMillis, long clockId) implements LogCommand {}
+    record RecordArrival(long wallClockMillis, long clockId, boolean hasStepped) implements LogCommand {}
 
     /** All that a store confirms; empty for a silent store. */
     record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}

@@ -190,8 +190,8 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.RecordLockWitness(var witness) -> recordLockWitness(witness);
             case LogCommand.RecordRollout(var report, long wallClockMillis) ->
                 rollouts.recordReport(report, partitions.getPosition(), wallClockMillis);
-            case LogCommand.RecordArrival(long wallClockMillis, long clockId) ->
-                arrivals.addTime(new ArrivalTime(partitions.getPosition(), wallClockMillis, clockId));
+            case LogCommand.RecordArrival(long wallClockMillis, long clockId, boolean hasStepped) ->
+                arrivals.addTime(new ArrivalTime(partitions.getPosition(), wallClockMillis, clockId, hasStepped));
             case LogCommand.AcceptRollback acceptance -> acceptRollback(acceptance);
             case LogCommand.RecoverFromStores(var acceptance, var starts, var witness) -> {
                 long keptPosition = partitions.getPosition();

@@ -169,10 +169,10 @@ class LogStateMachineTest {
 
     @Test
     void keepsArrivalTimesOfBatchesButNotOfRecoveredRange() {
-        applyCommand(state, new LogCommand.RecordArrival(1000, 7));
-        applyCommand(state, new LogCommand.RecordArrival(2000, 7));
+        applyCommand(state, new LogCommand.RecordArrival(1000, 7, false));
+        applyCommand(state, new LogCommand.RecordArrival(2000, 7, false));
         state.apply(encodeBatch(1, Long.BYTES));
-        applyCommand(state, new LogCommand.RecordArrival(3000, 8));
+        applyCommand(state, new LogCommand.RecordArrival(3000, 8, true));
         state.apply(encodeBatch(2, Long.BYTES));
         long[] copyPositions = new long[LogCluster.WORLD.partitionCount()];
         Arrays.fill(copyPositions, INITIAL_COUNTER + 10);
@@ -181,19 +181,20 @@ class LogStateMachineTest {
         restored.restoreSnapshot(encodeParts(state.takeSnapshot()));
 
         assertThat(restored.getArrivals().listTimes(0, INITIAL_COUNTER + 1))
-                .containsExactly(new ArrivalTime(INITIAL_COUNTER, 2000, 7));
+                .containsExactly(new ArrivalTime(INITIAL_COUNTER, 2000, 7, false));
         assertThat(restored.getArrivals().listTimes(INITIAL_COUNTER + 1, INITIAL_COUNTER + 10))
                 .containsExactly(
-                        new ArrivalTime(INITIAL_COUNTER + 1, 3000, 8), ArrivalTime.createUnknown(INITIAL_COUNTER + 2));
+                        new ArrivalTime(INITIAL_COUNTER + 1, 3000, 8, true),
+                        ArrivalTime.createUnknown(INITIAL_COUNTER + 2));
     }
 
     @Test
     void deletesOldestArrivalTime() {
         for (int position = 0; position <= ArrivalTable.MAX_TIME_COUNT; position++) {
-            state.getArrivals().addTime(new ArrivalTime(position, 1000, 7));
+            state.getArrivals().addTime(new ArrivalTime(position, 1000, 7, false));
         }
 
-        assertThat(state.getArrivals().listTimes(0, 2)).containsExactly(new ArrivalTime(1, 1000, 7));
+        assertThat(state.getArrivals().listTimes(0, 2)).containsExactly(new ArrivalTime(1, 1000, 7, false));
     }
 
     @Test
