@@ -30,5 +30,5 @@ moved between 43 and 358 MiB, so a call 25 s after the release was still rejecte
 **Third fix.** The player whose edit had met the full heap stayed suspended until the worker's replacement, for up to 5 minutes, because the fault
 counted as a repeated abort and the rule kept the short limit. The tests had used a new player for each edit. Memory that is released while the rule is
 suspended was held by other code, so such a recovery now restores the full limit and resumes that caller (`SAME_PLAYER_AFTER_RELEASE`).
-A rule whose retained memory a timer clears is resumed too; each further fault then needs a release, and counts toward the burst of timeouts.
+A rule whose retained memory a timer clears is resumed too; each further fault then needs a release, and counts toward the burst of timeouts. That bound was too weak: see [rule-27](rule-27.md).
 If a background task releases its memory before the first collection ends, the rule still gets the short limit, since that looks like its own garbage.

@@ -14,7 +14,7 @@ final class HeapRecoveryCheck {
         PENDING,
         /** The memory was free once the call had ended. */
         IMMEDIATE,
-        /** The memory was released while the rule was suspended, so other code held it. */
+        /** The memory was released while the rule was suspended, by other code or by a timer of the rule. */
         DELAYED
     }
 

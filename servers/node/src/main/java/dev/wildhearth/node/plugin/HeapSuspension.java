@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Restricts all callers of a rule whose call found the heap exhausted. No time limit bounds what a rule retains, so it runs again
- * only once the heap is free. Unless other code held the memory, it then has the short limit, because the collections of further faults pause the process.
+ * only once the heap is free. It then has the short limit, because the collections of further faults pause the process. The exception is
+ * a first fault with a delayed recovery, which suggests that other code held the memory. A rule's own cache can cause that too.
  */
 final class HeapSuspension {
     private static final Future<Supplier<Recovery>> NOT_RECOVERED =
@@ -19,8 +20,11 @@ final class HeapSuspension {
     /** Whether the heap is free after the latest fault, or null before the first. */
     private volatile @Nullable Future<Supplier<Recovery>> recovery;
 
+    private volatile boolean hasRepeatedFault;
+
     /** The rule stays suspended if {@code startRecoveryCheck} throws, and while the recovery is pending. */
     void recordFault(Supplier<Future<Supplier<Recovery>>> startRecoveryCheck) {
+        hasRepeatedFault = hasFault();
         recovery = NOT_RECOVERED;
         recovery = startRecoveryCheck.get();
     }
@@ -41,7 +45,7 @@ final class HeapSuspension {
                 switch (check.resultNow().get()) {
                     case PENDING -> TimeLimit.ZERO;
                     case IMMEDIATE -> TimeLimit.SHORT;
-                    case DELAYED -> TimeLimit.FULL;
+                    case DELAYED -> hasRepeatedFault ? TimeLimit.SHORT : TimeLimit.FULL;
                 };
             case FAILED, CANCELLED -> TimeLimit.ZERO;
         };

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.engine.RuleNotReadyException;
 import dev.wildhearth.node.plugin.HeapRecoveryCheck.Recovery;
 import dev.wildhearth.node.plugin.SuspendedCallers.TimeLimit;
-import dev.wildhearth.testing.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,6 @@ class HeapSuspensionTest {
 
     /** A rule's own cache with an expiry also releases the memory later. */
     @Test
-    @KnownBug(id = "rule-27", failure = "limit after repeated faults")
     void restrictsRuleThatExhaustsHeapRepeatedly() {
         for (int faultCount = 0; faultCount < 10; faultCount++) {
             suspension.recordFault(() -> CompletableFuture.completedFuture(() -> Recovery.DELAYED));
