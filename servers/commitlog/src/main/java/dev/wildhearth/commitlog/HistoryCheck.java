@@ -97,8 +97,11 @@ final class HistoryCheck {
             isRecoveryProposed = true;
             var plan = new RecoveryPlan(partitions, reports);
             plan.listLostChoices().forEach(leadership::proposeCommand);
-            LogCommand.RecoverFromStores command =
-                    plan.createCommand(leadership.getTerm(), context.random().nextLong(), storedLockWitness);
+            LogCommand.RecoverFromStores command = plan.createCommand(
+                    leadership.getTerm(),
+                    context.random().nextLong(),
+                    storedLockWitness,
+                    context.loop().getWallClockMillis());
             var positions = Arrays.stream(command.acceptance().copyPositions()).summaryStatistics();
             LOGGER.warn(
                     "continuing from the stores' copies: logPosition={} minCopyPosition={} maxCopyPosition={}",
