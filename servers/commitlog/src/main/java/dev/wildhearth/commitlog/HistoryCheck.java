@@ -97,11 +97,8 @@ final class HistoryCheck {
             isRecoveryProposed = true;
             var plan = new RecoveryPlan(partitions, reports);
             plan.listLostChoices().forEach(leadership::proposeCommand);
-            LogCommand.RecoverFromStores command = plan.createCommand(
-                    leadership.getTerm(),
-                    context.random().nextLong(),
-                    storedLockWitness,
-                    context.loop().getWallClockMillis());
+            LogCommand.RecoverFromStores command =
+                    plan.createCommand(leadership.getTerm(), context.random().nextLong(), storedLockWitness);
             var positions = Arrays.stream(command.acceptance().copyPositions()).summaryStatistics();
             LOGGER.warn(
                     "continuing from the stores' copies: logPosition={} minCopyPosition={} maxCopyPosition={}",

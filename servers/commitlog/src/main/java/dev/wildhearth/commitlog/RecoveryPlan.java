@@ -11,13 +11,10 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The positions from which a rolled-back log can continue, according to the reports of all stores. */
 final class RecoveryPlan {
-    /** Limits the effect of a wrong clock, so that positions stay exact as JSON numbers. It is a time in the year 2112. */
-    private static final long MAX_CLOCK_POSITION = 1L << 52;
 
     private final PartitionTable partitions;
     private final Map<NodeId, ProgressReport> reports;
@@ -86,16 +83,10 @@ final class RecoveryPlan {
                 .toList();
     }
 
-    /**
-     * The disks may predate another accepted rollback, whose positions no report then shows. The log assigns less than one
-     * position per microsecond, so skipping past {@code wallClockMillis} in microseconds also skips those.
-     */
-    LogCommand.RecoverFromStores createCommand(
-            int term, long incarnation, LockWitness storedLockWitness, long wallClockMillis) {
-        long clockPosition = Math.min(TimeUnit.MILLISECONDS.toMicros(wallClockMillis), MAX_CLOCK_POSITION);
+    LogCommand.RecoverFromStores createCommand(int term, long incarnation, LockWitness storedLockWitness) {
         long lastPosition = reports.values().stream()
                 .mapToLong(ProgressReport::getLastPosition)
-                .reduce(Math.max(partitions.getPosition(), clockPosition), Math::max);
+                .reduce(partitions.getPosition(), Math::max);
         return new LogCommand.RecoverFromStores(
                 new LogCommand.AcceptRollback(
                         term, incarnation, lastPosition + QualifiedPosition.SKIPPED_POSITION_COUNT, copyPositions),

@@ -31,9 +31,9 @@ final class RollbackTable {
     }
 
     /**
-     * Returns whether a rollback that this table has lost may have discarded {@code position}. Each rollback skips at least
+     * Returns whether a rollback that this table has lost may have discarded {@code position}. Each rollback skips
      * {@link QualifiedPosition#SKIPPED_POSITION_COUNT} positions, so a lost one lies only between a copy and a continuation that are
-     * that far apart. The limit is half of it, because a discarded copy can be inside the skipped range.
+     * about that far apart. The limit is half of it, because a discarded copy can be inside the skipped range.
      */
     boolean isUnconfirmedPosition(int partition, long position) {
         for (Rollback rollback : rollbacks) {

@@ -65,11 +65,7 @@ final class StorePositionGuard {
 
     /** Stops the replica unless the store's history continues the log's, since no recovery can merge two histories. */
     void checkAncestry(NodeId store, ProgressReport report) {
-        long logPosition = state.getPartitions().getPosition();
-        if (report.hasSkippedPosition(logPosition)) {
-            stopReplica(store, "reassigned_position=" + logPosition);
-        }
-        report.findWitnessAt(logPosition).ifPresent(witness -> checkWitness(store, witness));
+        report.findWitnessAt(state.getPartitions().getPosition()).ifPresent(witness -> checkWitness(store, witness));
     }
 
     /** Like {@link #checkReport}, for the witness that a client sends in each epoch. */

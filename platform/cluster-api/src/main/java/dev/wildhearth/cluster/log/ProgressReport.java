@@ -57,19 +57,6 @@ public record ProgressReport(
                 : Optional.of(new QualifiedPosition(position, incarnation));
     }
 
-    /**
-     * Returns whether a rollback in the store's history has skipped {@code position}. The start of a lost range can hold
-     * positions that some partitions have kept, so it does not count.
-     */
-    public boolean hasSkippedPosition(long position) {
-        return recoveryState.incarnationStarts().stream()
-                .filter(start -> start.position() <= position)
-                .reduce((_, later) -> later)
-                .filter(start -> start.incarnation() == QualifiedPosition.LOST_INCARNATION
-                        && position - start.position() >= QualifiedPosition.SKIPPED_POSITION_COUNT / 2)
-                .isPresent();
-    }
-
     /** Returns the highest position that the store knows to be committed. */
     public long getLastPosition() {
         return entries.stream().mapToLong(Entry::position).reduce(witness.position(), Math::max);

@@ -17,12 +17,12 @@ public record QualifiedPosition(long position, long incarnation) {
     public static final long LOST_INCARNATION = 1;
 
     /**
-     * The minimum number of positions that an accepted rollback skips beyond those of all stores. Nodes that do not report, such as backups and
+     * The positions that an accepted rollback skips beyond those of all stores. Nodes that do not report, such as backups and
      * clients, may know some of them.
      */
     public static final long SKIPPED_POSITION_COUNT = 1L << 32;
 
-    /** Returns whether {@code position} is among the last {@link #SKIPPED_POSITION_COUNT} that a rollback has skipped, which no store had then. */
+    /** Returns whether an accepted rollback has skipped {@code position}, and no store had it then. */
     static boolean isDiscardedPosition(List<QualifiedPosition> incarnationStarts, long position) {
         return findIncarnation(incarnationStarts, position) == LOST_INCARNATION
                 && incarnationStarts.stream()

@@ -1,13 +1,11 @@
 package dev.wildhearth.simulator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.cluster.log.RecoveryState;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
@@ -20,7 +18,6 @@ import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -74,84 +71,33 @@ class RollbackStoresTest {
         }
     }
 
-    /** No node of the second rollback knows of the first. Without {@code keepsWitness}, only the copies' positions differ. */
-    @ParameterizedTest
-    @CsvSource({"0, true", "0, false", "30, true", "30, false"})
-    void replacesReturningCopyFromBetweenTwoRollbacksToSameDisks(int intervalDays, boolean keepsWitness)
-            throws IOException {
-        assertCopyFromBetweenRollbacksIsReplaced(Duration.ofDays(intervalDays), keepsWitness);
-    }
-
+    /** No node of the second rollback knows of the first, so both continue from the same position. */
     @Test
     @KnownBug(id = "store-34", failure = "reassigned_position")
-    void replacesReturningCopyFromBetweenTwoRollbacksAfterClockSteppedBack() throws IOException {
-        assertCopyFromBetweenRollbacksIsReplaced(Duration.ofDays(-1), true);
-    }
-
-    /** The returning store is ahead of the log, and continuing from it would lose the edits of the second history. */
-    @Test
-    void continuesFromNoStoreWhoseRollbackSkippedEndOfLog() throws IOException {
+    void replacesReturningCopyFromBetweenTwoRollbacksToSameDisks() throws IOException {
         try (var cluster = new TestCluster()) {
-            var history = new RepeatedRollback(cluster, Duration.ofDays(-1));
-
-            history.restoreStore(true);
-            LogRollbackTest.acceptRollback(cluster, true);
-
-            assertThatThrownBy(() -> cluster.runMillis(10_000)).hasMessageContaining("reassigned_position=");
-        }
-    }
-
-    private static void assertCopyFromBetweenRollbacksIsReplaced(Duration clockStep, boolean keepsWitness)
-            throws IOException {
-        try (var cluster = new TestCluster()) {
-            var history = new RepeatedRollback(cluster, clockStep);
-
-            history.restoreStore(keepsWitness);
-            history.store.ensureRunning();
-            cluster.runMillis(5000);
-
-            cluster.servers.waitUntilReplicated();
-            assertThat(cluster.countItems(history.player, CHEST)).isEqualTo(5);
-            assertThat(history.store.getMachine().getMetrics().getValue("store_damaged_copies_total"))
-                    .as("damaged copies of the returning store")
-                    .isPositive();
-            cluster.servers.getNodes(Role.CHUNKSTORE).getLast().crashProcess();
-            assertThat(cluster.countItems(cluster.logIn(4), CHEST)).isEqualTo(5);
-        }
-    }
-
-    /** Rolls the log and all stores back to the same disks twice. The second time discards an edit of {@link #CHEST}. */
-    private static final class RepeatedRollback {
-        final ClusterNode store;
-        final PlayerClient player;
-        private final DiskDamage discardedDisks;
-        private final SimulatedDisk.Image imageWithWitness;
-
-        /** All wall clocks move by {@code clockStep} between the two rollbacks. */
-        RepeatedRollback(TestCluster cluster, Duration clockStep) throws IOException {
             cluster.saveEdit(cluster.logIn(1), Town.installChest(CHEST, 5, 0));
             cluster.runMillis(10_000);
             var initialDisks = new DiskDamage(cluster.servers);
             rollBackLogAndStores(cluster, initialDisks);
             cluster.saveEdit(cluster.logIn(2), Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
             cluster.runMillis(10_000);
-            discardedDisks = new DiskDamage(cluster.servers);
-            store = cluster.servers.getNodes(Role.CHUNKSTORE).getFirst();
-            imageWithWitness = store.getMachine().getDisk().copyImage();
-            cluster.stepWallClocks(clockStep);
+            var discardedDisks = new DiskDamage(cluster.servers);
+            ClusterNode store = cluster.servers.getNodes(Role.CHUNKSTORE).getFirst();
+            var imageWithWitness = store.getMachine().getDisk().copyImage();
             rollBackLogAndStores(cluster, initialDisks);
-            player = cluster.logIn(3);
+            PlayerClient player = cluster.logIn(3);
             for (int count = 0; count < 100; count++) {
                 cluster.saveEdit(player, Town.changeAllChunks());
             }
-        }
 
-        /** Stops {@code store}, and gives it its disk from between the two rollbacks. */
-        void restoreStore(boolean keepsWitness) {
-            LogRollbackTest.rollBackWithWitness(discardedDisks, store);
-            if (keepsWitness) {
-                store.getMachine().getDisk().restoreImage(imageWithWitness);
-            }
+            discardedDisks.rollBackDisk(store);
+            store.getMachine().getDisk().restoreImage(imageWithWitness);
+            store.ensureRunning();
+            cluster.runMillis(5000);
+
+            cluster.servers.waitUntilReplicated();
+            assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
         }
     }
 
