@@ -40,6 +40,12 @@ class UndoPropertyTest {
         runHistory(seed, THEFTS, true);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void defaultCommandRevertsEveryEditAfterCommandsThatTakeFromBuyers(long seed) {
+        runHistory(seed, THEFTS, true, false);
+    }
+
     /** An uninvolved player loses at most the value that they received without paying, so no purchase makes them poorer. */
     @ParameterizedTest
     @MethodSource("listSeeds")
@@ -55,6 +61,11 @@ class UndoPropertyTest {
     }
 
     private void runHistory(long seed, List<Operation> commonOperations, boolean takesFromBuyers) {
+        runHistory(seed, commonOperations, takesFromBuyers, takesFromBuyers);
+    }
+
+    private void runHistory(
+            long seed, List<Operation> commonOperations, boolean takesFromBuyers, boolean lastCommandTakesFromBuyers) {
         var random = new SplittableRandom(seed);
         var economy = new RandomEconomy(world, random);
         var operations = new ArrayList<>(commonOperations);
@@ -91,7 +102,7 @@ class UndoPropertyTest {
                 economy,
                 UndoSelection.ofPlayers(Stream.concat(PLAYER_IDS.stream(), Stream.of(ADMIN_ID))
                                 .toList())
-                        .withTakesFromBuyers(takesFromBuyers)
+                        .withTakesFromBuyers(lastCommandTakesFromBuyers)
                         .withAfterPosition(positions.getFirst()));
         // An earlier command's partial reversal is final, and remains a conflict.
         if (undoCount == 0 || report.conflicts().isEmpty()) {
