@@ -110,7 +110,16 @@ final class ActivePlayer implements DeferredFrames.Handler {
             viewer.addKnownChunks(hello.getKnownChunksList(), login.isFromOtherHistory(), firstFrame);
         }
         var effects = new EditEffects(services.views(), viewer, effectReporter);
-        edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, effects, onRefused);
+        edits = new EditWindow(
+                services,
+                actor.playerId(),
+                playerRecord,
+                hello.getResume(),
+                limits,
+                requests,
+                sender,
+                effects,
+                onRefused);
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
         presence.startAppearance(

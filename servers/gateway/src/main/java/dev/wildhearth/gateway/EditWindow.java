@@ -41,6 +41,7 @@ final class EditWindow {
     private final FrameSender sender;
     private final EditEffects effects;
     private final Consumer<RefusalException> onSuperseded;
+    private final long playerId;
     private final long epoch;
     private final long clientId;
     private final @Nullable PlayerLimits limits;
@@ -66,6 +67,7 @@ final class EditWindow {
 
     EditWindow(
             GatewayServices services,
+            long playerId,
             PlayerRecord player,
             boolean isResume,
             @Nullable PlayerLimits limits,
@@ -78,6 +80,7 @@ final class EditWindow {
         this.sender = sender;
         this.effects = effects;
         this.onSuperseded = onSuperseded;
+        this.playerId = playerId;
         epoch = player.getEpoch();
         clientId = player.getClientId();
         this.limits = limits;
@@ -340,7 +343,7 @@ final class EditWindow {
             services.metrics().countEdit(reply.getOutcome());
             services.metrics().acknowledgementLatency.recordNanos(elapsedNanos);
             if (isFirstInProgress) {
-                services.admissionLimit().recordEditLatency(elapsedNanos);
+                services.admissionLimit().recordEditLatency(playerId, elapsedNanos);
             }
         }
     }

@@ -165,7 +165,6 @@ class LoginQueueTest {
     }
 
     @Test
-    @KnownBug(id = "hang-31", failure = "login beside a few slow players")
     void admitsNewPlayerWhileFewPlayersHaveSlowEdits() {
         crowd.addPlayers(16, 0);
         for (int playerId = 2000; playerId < 2000 + CROWD_SIZE; playerId++) {

@@ -2,7 +2,6 @@ package dev.wildhearth.gateway.admission;
 
 import dev.wildhearth.runtime.Metrics;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -37,16 +36,12 @@ public final class AdmissionLimit {
     /** The lowest latency is that of this window and the previous one, so it follows a change of hardware or routes. */
     private static final int UPDATES_PER_WINDOW = 3000;
 
-    /** An update without this many samples has no median that a few players could not determine. */
-    private static final int MIN_SAMPLE_COUNT = 8;
-
     private final long maxDelayNanos;
     private final LongSupplier standingDelayNanos;
     private final IntSupplier playerCount;
     private final Metrics.Gauge delayGauge;
     private final Metrics.Gauge limitGauge;
-    private final long[] latencyNanos = new long[512];
-    private int sampleCount;
+    private final PlayerLatencies latencies = new PlayerLatencies();
     private long updateCount;
     private long windowMinNanos = Long.MAX_VALUE;
     private long previousWindowMinNanos = Long.MAX_VALUE;
@@ -69,13 +64,14 @@ public final class AdmissionLimit {
         this.playerCount = playerCount;
         this.standingDelayNanos = standingDelayNanos;
         delayGauge = metrics.getGauge(
-                "gateway_admission_delay_milliseconds", "Smoothed queueing delay of the median edit; it limits logins");
+                "gateway_admission_delay_milliseconds",
+                "Smoothed queueing delay of the median player's edits; it limits logins");
         limitGauge = metrics.getGauge("gateway_login_limit", "New players' logins that may be in progress");
     }
 
     /** Records the time to the outcome of an edit that did not wait behind its own player's edits. */
-    public void recordEditLatency(long nanos) {
-        latencyNanos[sampleCount++ % latencyNanos.length] = nanos;
+    public void recordEditLatency(long playerId, long nanos) {
+        latencies.recordLatency(playerId, nanos);
         windowMinNanos = Math.min(windowMinNanos, nanos);
     }
 
@@ -102,7 +98,7 @@ public final class AdmissionLimit {
     void updateLimit(boolean hasWaitingLogins) {
         // One pause of a second must not stop the logins for many.
         long sampleNanos =
-                Math.min(Math.max(takeMedianDelayNanos(), standingDelayNanos.getAsLong()), 4 * maxDelayNanos);
+                Math.min(Math.max(updateMedianDelayNanos(), standingDelayNanos.getAsLong()), 4 * maxDelayNanos);
         delayNanos += (sampleNanos - delayNanos) / (sampleNanos > delayNanos ? RISE_DIVISOR : FALL_DIVISOR);
         double headroom = Math.clamp(2 - 2.0 * delayNanos / Math.max(1, maxDelayNanos), 0, 1);
         double fraction = headroom * headroom;
@@ -124,14 +120,9 @@ public final class AdmissionLimit {
     }
 
     /** Even without overload, an edit can wait for the previous commit and then for its own. */
-    private long takeMedianDelayNanos() {
-        int count = Math.min(sampleCount, latencyNanos.length);
-        if (count < MIN_SAMPLE_COUNT) {
-            return 0;
-        }
-        sampleCount = 0;
-        Arrays.sort(latencyNanos, 0, count);
-        long minNanos = Math.min(latencyNanos[0], Math.min(windowMinNanos, previousWindowMinNanos));
-        return Math.max(0, latencyNanos[count / 2] - 2 * minNanos);
+    private long updateMedianDelayNanos() {
+        long medianNanos = latencies.updateMedianNanos(playerCount.getAsInt());
+        long minNanos = Math.min(medianNanos, Math.min(windowMinNanos, previousWindowMinNanos));
+        return Math.max(0, medianNanos - 2 * minNanos);
     }
 }
