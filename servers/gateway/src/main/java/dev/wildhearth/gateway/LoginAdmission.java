@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.gateway.admission.LoginClient;
 import dev.wildhearth.gateway.admission.LoginQueue;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Hello;
@@ -35,6 +36,7 @@ final class LoginAdmission implements LoginQueue.Listener {
     private final FrameSender sender;
     private final Session session;
     private final long playerId;
+    private final LoginClient client;
     private final LoginQueue.Ticket ticket;
 
     /** Null once a position has been reported. The client then repeats its hello, with a token that is still valid. */
@@ -49,15 +51,20 @@ final class LoginAdmission implements LoginQueue.Listener {
         this.authentication = authentication;
         playerId = authentication.identity().playerId();
         Hello hello = authentication.firstFrame().frame().getHello();
+        client = new LoginClient(hello.getClientId(), hello.getResume());
         ticket = services.logins()
-                .createTicket(playerId, hello.getResume() || services.players().isConnected(playerId), this);
+                .createTicket(
+                        playerId,
+                        client,
+                        hello.getResume() || services.players().isConnected(playerId),
+                        this);
     }
 
     /** {@link #close} must follow, also if this throws. */
     void start() throws RefusalException {
         boolean replacesConnection = ticket.isResuming()
                 ? services.players().isConnected(playerId)
-                : services.logins().isWaiting(playerId);
+                : services.logins().findWaitingClient(playerId) != null;
         if (!replacesConnection) {
             checkCapacity(countConnections());
         }
@@ -102,6 +109,9 @@ final class LoginAdmission implements LoginQueue.Listener {
             // This login is already counted.
             checkCapacity(countConnections() - 1);
             return true;
+        }
+        if (isSupersededByWaitingClient(playerRecord)) {
+            throw RefusalException.createSupersededInQueue();
         }
         session.cancelLogin();
         start();
@@ -150,8 +160,22 @@ final class LoginAdmission implements LoginQueue.Listener {
     }
 
     @Override
+    public void onSuperseded() {
+        session.disconnect(RefusalException.createSupersededInQueue());
+    }
+
+    @Override
     public void onViewAdmitted() {
         session.loadWholeView(ticket::close);
+    }
+
+    /** As among online clients, a resumption replaces neither a new client nor the one that logged in last. */
+    private boolean isSupersededByWaitingClient(PlayerRecord playerRecord) {
+        LoginClient waitingClient = services.logins().findWaitingClient(playerId);
+        return client.hasSession()
+                && waitingClient != null
+                && !waitingClient.isSameInstance(client)
+                && (!waitingClient.hasSession() || playerRecord.getClientId() != client.clientId());
     }
 
     private int countConnections() {

@@ -85,6 +85,10 @@ final class RefusalException extends Exception {
                 : new RefusalException(Disconnect.Code.SUPERSEDED, "another client has logged in as this player");
     }
 
+    static RefusalException createSupersededInQueue() {
+        return new RefusalException(Disconnect.Code.SUPERSEDED, "another client waits to log in as this player");
+    }
+
     /** Ends a client whose sequence numbers do not continue the player record. A new client takes them from the record. */
     static RefusalException createDiscardedSession() {
         return new RefusalException(

@@ -6,7 +6,6 @@ import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Feature;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
@@ -147,7 +146,6 @@ class LoginQueueTest {
     }
 
     @Test
-    @KnownBug(id = "client-56", failure = "connections of the player's two clients")
     void endsEarlierOfTwoWaitingClientsOfOnePlayer() {
         overloadGateway();
         DirectPlayer earlier = startPlayers(1, 1).getFirst();
@@ -162,6 +160,32 @@ class LoginQueueTest {
                 .isEqualTo(2);
         endOverload();
         fixture.waitUntil(() -> later.client.isConnected());
+    }
+
+    @Test
+    void supersedesWaitingResumptionByNewClient() {
+        TestClient formerClient = createFormerClientAndOverload();
+        formerClient.startLogin(0);
+        fixture.waitUntil(() -> formerClient.received.getQueuePosition() > 0);
+
+        DirectPlayer newPlayer = startPlayers(1, 1).getFirst();
+
+        assertThat(formerClient.waitForDisconnect()).isEqualTo(Disconnect.Code.SUPERSEDED);
+        endOverload();
+        fixture.waitUntil(newPlayer.client::isConnected);
+    }
+
+    @Test
+    void keepsWaitingClientWhenFormerClientResumes() {
+        TestClient formerClient = createFormerClientAndOverload();
+        DirectPlayer newPlayer = startPlayers(1, 1).getFirst();
+        fixture.runMillis(2000);
+
+        assertThat(formerClient.startLogin(0).waitForDisconnect()).isEqualTo(Disconnect.Code.SUPERSEDED);
+
+        endOverload();
+        fixture.waitUntil(newPlayer.client::isConnected);
+        assertThat(newPlayer.connectionCount).isEqualTo(1);
     }
 
     @Test
@@ -378,6 +402,16 @@ class LoginQueueTest {
         fixture.runMillis(500);
         crowd.latencyModel = _ -> Duration.ofMillis(100);
         fixture.runMillis(1000);
+    }
+
+    /** Returns a client of player 1 that has been offline for too long to resume with priority. */
+    private TestClient createFormerClientAndOverload() {
+        TestClient client = fixture.logIn("1");
+        client.closeConnection();
+        fixture.simulation.runFor(LoginAdmission.RESUME_WINDOW.plusMinutes(1));
+        overloadGateway();
+        client.hello.addFeatures(Feature.LOGIN_QUEUE);
+        return client;
     }
 
     private void endOverload() {

@@ -31,8 +31,11 @@ public final class LoginQueue {
         /** The login still waits. The first position is 1. */
         void onPosition(int position);
 
-        /** The ticket is closed, because a later connection of its player, or one that resumes, has replaced it. */
+        /** The ticket is closed, because a later connection of its client, or one that resumes, has replaced it. */
         void onEvicted(String reason);
+
+        /** The ticket is closed, because another client of its player has replaced it. */
+        void onSuperseded();
 
         /** The view's distant chunks may be loaded. */
         void onViewAdmitted();
@@ -72,14 +75,16 @@ public final class LoginQueue {
     /** One connection's progress, from its verified hello until its view is complete. */
     public final class Ticket {
         private final long playerId;
+        private final LoginClient client;
         private final Listener listener;
         private boolean isResuming;
         private Stage stage = Stage.UNCOUNTED;
         private long stageStartNanos;
         private long nextReportNanos;
 
-        private Ticket(long playerId, boolean isResuming, Listener listener) {
+        private Ticket(long playerId, LoginClient client, boolean isResuming, Listener listener) {
             this.playerId = playerId;
+            this.client = client;
             this.isResuming = isResuming;
             this.listener = listener;
         }
@@ -92,7 +97,12 @@ public final class LoginQueue {
         public void enqueue() {
             Ticket earlier = waitingPlayers.findElement(playerId);
             if (earlier != null && !isResuming) {
-                earlier.evict("another connection of this player waits to log in");
+                if (earlier.client.isSameInstance(client)) {
+                    earlier.evict("another connection of this client waits to log in");
+                } else {
+                    earlier.setStage(Stage.UNCOUNTED);
+                    earlier.listener.onSuperseded();
+                }
             }
             setStage(isResuming ? Stage.WAITING_TO_RESUME : Stage.WAITING_AS_NEW);
             admitTickets();
@@ -203,16 +213,18 @@ public final class LoginQueue {
     }
 
     /** The caller must verify {@code isResuming} after the admission; see {@link Ticket#tryContinueAsNew}. */
-    public Ticket createTicket(long playerId, boolean isResuming, Listener listener) {
-        return new Ticket(playerId, isResuming, listener);
+    public Ticket createTicket(long playerId, LoginClient client, boolean isResuming, Listener listener) {
+        return new Ticket(playerId, client, isResuming, listener);
     }
 
     public int getWaitingCount() {
         return waitingResumptions.size() + waitingPlayers.getSize();
     }
 
-    public boolean isWaiting(long playerId) {
-        return waitingPlayers.findElement(playerId) != null;
+    /** Returns the client that waits as a new player with {@code playerId}, or null. */
+    public @Nullable LoginClient findWaitingClient(long playerId) {
+        Ticket ticket = waitingPlayers.findElement(playerId);
+        return ticket == null ? null : ticket.client;
     }
 
     /** Evicts the new player who would be admitted last, if there is any. */
