@@ -2,6 +2,7 @@ package dev.wildhearth.simulator.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.client.Actions;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -21,15 +22,7 @@ class ClusterRestartTest {
     @Test
     void waitingLoginsDoNotTakeOneRoundTripPerPartition() {
         try (var cluster = new TestCluster(createSettings())) {
-            List<ClusterNode> nodes = cluster.servers.getNodes();
-            nodes.forEach(ClusterNode::losePower);
-            nodes.stream().filter(node -> node.getId().role() != Role.COMMITLOG).forEach(ClusterNode::ensureRunning);
-            List<PlayerClient> players = LongStream.rangeClosed(1, PLAYER_COUNT)
-                    .mapToObj(playerId -> cluster.startClient(playerId, 0))
-                    .toList();
-            cluster.runMillis(1000);
-
-            nodes.forEach(ClusterNode::ensureRunning);
+            List<PlayerClient> players = restartWithWaitingPlayers(cluster);
             cluster.waitUntil(
                     () -> players.stream().anyMatch(player -> player.getSdk().isConnected()));
             cluster.simulation.runFor(Duration.ofMillis(100));
@@ -40,6 +33,36 @@ class ClusterRestartTest {
                     .isEqualTo(PLAYER_COUNT);
             cluster.assertInvariantsHold();
         }
+    }
+
+    @Test
+    void servesAllPlayersWithDefaultAdmission() {
+        try (var cluster = new TestCluster()) {
+            List<PlayerClient> players = restartWithWaitingPlayers(cluster);
+
+            cluster.waitUntil(
+                    () -> players.stream().allMatch(player -> player.getSdk().isConnected()));
+            cluster.restartAfterPowerLoss();
+
+            players.stream()
+                    .map(player ->
+                            player.getSdk().submitAsync(Actions.grantItems(List.of(TestCluster.createStone(1)), 0, 0)))
+                    .toList()
+                    .forEach(cluster::waitUntilSaved);
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    private static List<PlayerClient> restartWithWaitingPlayers(TestCluster cluster) {
+        List<ClusterNode> nodes = cluster.servers.getNodes();
+        nodes.forEach(ClusterNode::losePower);
+        nodes.stream().filter(node -> node.getId().role() != Role.COMMITLOG).forEach(ClusterNode::ensureRunning);
+        List<PlayerClient> players = LongStream.rangeClosed(1, PLAYER_COUNT)
+                .mapToObj(playerId -> cluster.startClient(playerId, 0))
+                .toList();
+        cluster.runMillis(1000);
+        nodes.forEach(ClusterNode::ensureRunning);
+        return players;
     }
 
     private static SimulationSettings createSettings() {
