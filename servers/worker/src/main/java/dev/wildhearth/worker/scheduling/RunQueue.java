@@ -154,7 +154,11 @@ final class RunQueue {
         PendingEdit edit = queue.edits.remove();
         edit.isQueued = false;
         if (edit.getArrivalNanos() != 0) {
-            backlog.recordWait(startNanos - edit.getArrivalNanos());
+            long waitNanos = startNanos - edit.getArrivalNanos();
+            backlog.recordWait(waitNanos);
+            if (queue.workClass == WorkClass.LARGE) {
+                backlog.recordLargeEditAge(waitNanos + edit.getResendDelayNanos());
+            }
         }
         isRunning = true;
         runner.accept(edit);
@@ -185,7 +189,7 @@ final class RunQueue {
         boolean hasLargeEdits = !isStalled && hasEdits(WorkClass.LARGE);
         boolean hasSmallEdits =
                 !isStalled && (hasEdits(WorkClass.PLAYER) || hasEdits(WorkClass.BULK) || hasEdits(WorkClass.RESUMED));
-        backlog.finishSlice(hasSmallEdits, hasLargeEdits, nowNanos);
+        backlog.finishSlice(hasSmallEdits, hasLargeEdits, isStalled, nowNanos);
         listener.onSliceEnded(isDrained);
     }
 }

@@ -1,0 +1,21 @@
+# hang-30: Large edits expire after an outage, below the capacity
+
+Found by a tester on real processes: at 80 large edits per second, a 4 s pause of the commit log expired 54 and 26 edits with `worker is overloaded`.
+
+**Cause.** The outage's backlog takes more than 1 s to drain, which starts shedding, and all its edits are older than 500 ms.
+
+**Rejected.** Counting an edit's wait only from the end of the outage changes nothing, because shedding starts when that wait is 1 s.
+Exempting the edits of the outage would shed the later ones, which queue behind them.
+
+**First attempt, which failed.** The limit grew by the wait that an edit had at this worker before the backlog started. In the simulator, the edits of a 4 s pause
+were resent and arrived only 1.2 s before they could run. Their waits reached 2.2 s, and 260 dispatches were still overdue.
+
+**Fix.** Gateways send the time since an edit's first transmission. `OutageAllowance` adds to the limit the largest age that the current backlog does not explain.
+Below the capacity, waits fall from there. Two bounds keep it from hiding an overload: it shrinks by a tenth of the running time, and a new backlog
+gains at most the time for which the worker was idle, stalled or paused. Without the second, each lease handover would add the overload's own delay.
+
+**Limits.** By calculation, a load above 90% of the capacity can drain more slowly than the allowance shrinks. An overload that coincides with an outage
+has longer waits for up to ten times the outage, unless credits end it. An edit's wait in a client, as during a gateway's failover, is not counted.
+A gateway's credits are unchanged, so a heavy player whose backlog drains slowly can still be refused there.
+
+**Tests.** `OverloadTest.refusesNoLargeEditThatWaitsForOutage`, which was an expected failure, and `BacklogMeterTest`. The run on real processes was not repeated.
