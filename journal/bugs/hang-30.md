@@ -10,12 +10,15 @@ Exempting the edits of the outage would shed the later ones, which queue behind 
 **First attempt, which failed.** The limit grew by the wait that an edit had at this worker before the backlog started. In the simulator, the edits of a 4 s pause
 were resent and arrived only 1.2 s before they could run. Their waits reached 2.2 s, and 260 dispatches were still overdue.
 
-**Fix.** Gateways send the time since an edit's first transmission. `OutageAllowance` adds to the limit the largest age that the current backlog does not explain.
+**Second attempt, 5dc6401d, which was reverted.** Gateways send the time since an edit's first transmission. `OutageAllowance` adds to the limit the largest age that the current backlog does not explain.
 Below the capacity, waits fall from there. Two bounds keep it from hiding an overload: it shrinks by a tenth of the running time, and a new backlog
 gains at most the time for which the worker was idle, stalled or paused. Without the second, each lease handover would add the overload's own delay.
 
-**Limits.** By calculation, a load above 90% of the capacity can drain more slowly than the allowance shrinks. An overload that coincides with an outage
+**Its limits.** By calculation, a load above 90% of the capacity can drain more slowly than the allowance shrinks. An overload that coincides with an outage
 has longer waits for up to ten times the outage, unless credits end it. An edit's wait in a client, as during a gateway's failover, is not counted.
 A gateway's credits are unchanged, so a heavy player whose backlog drains slowly can still be refused there.
 
-**Tests.** `OverloadTest.refusesNoLargeEditThatWaitsForOutage`, which was an expected failure, and `BacklogMeterTest`. The run on real processes was not repeated.
+It passed the simulated test, and was not run on real processes. It treats every stall as an outage, and [hang-32](hang-32.md) had just shown that a slow log
+is a stall under which large edits must be shed. The two changes were not tried together, so the simpler one stayed.
+
+**Test.** `OverloadTest.refusesNoLargeEditThatWaitsForOutage` is an expected failure.

@@ -293,11 +293,8 @@ final class EditWindow {
 
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
-            long nowNanos =
-                    credits.isLimited() || sendNanos != 0 ? services.loop().getMonotonicNanos() : arrivalNanos;
+            long nowNanos = credits.isLimited() ? services.loop().getMonotonicNanos() : arrivalNanos;
             sendNanos = sendNanos == 0 ? nowNanos : sendNanos;
-            int resendDelayMillis =
-                    Math.clamp(TimeUnit.NANOSECONDS.toMillis(nowNanos - sendNanos), 0, Integer.MAX_VALUE);
             return new PlayerRequest.Edit(
                     requestId,
                     actor,
@@ -311,8 +308,7 @@ final class EditWindow {
                     wasRedirected,
                     wasUnanswered() || sequenceNumber <= lastResumed,
                     effects.hasView(),
-                    !wasUnanswered() && credits.isOverdue(arrivalNanos, nowNanos) ? PlayerRequest.Pace.OVERDUE : pace,
-                    resendDelayMillis);
+                    !wasUnanswered() && credits.isOverdue(arrivalNanos, nowNanos) ? PlayerRequest.Pace.OVERDUE : pace);
         }
 
         @Override

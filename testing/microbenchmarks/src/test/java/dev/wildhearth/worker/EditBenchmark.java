@@ -138,8 +138,7 @@ public class EditBenchmark extends Microbenchmark {
                 false,
                 false,
                 true,
-                PlayerRequest.Pace.ORDINARY,
-                0);
+                PlayerRequest.Pace.ORDINARY);
     }
 
     private void runRequests(List<PlayerRequest> requests) {

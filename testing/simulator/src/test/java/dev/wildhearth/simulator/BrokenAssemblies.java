@@ -195,8 +195,7 @@ final class BrokenAssemblies {
                         edit.isRedirected(),
                         edit.wasUnanswered(),
                         edit.needsDeltas(),
-                        edit.pace(),
-                        edit.resendDelayMillis())
+                        edit.pace())
                 : request;
     }
 

@@ -53,7 +53,6 @@ public sealed interface PlayerRequest {
      * @param isRedirected whether a worker chose {@code anchorChunk}, in which case none redirects the edit again
      * @param wasUnanswered whether a worker may have received the edit and then stopped, perhaps because of its rule
      * @param needsDeltas whether the player has a view, which the reply is to update
-     * @param resendDelayMillis the time since the gateway first sent the edit, which includes a failover
      */
     @Tag(3)
     record Edit(
@@ -69,8 +68,7 @@ public sealed interface PlayerRequest {
             boolean isRedirected,
             boolean wasUnanswered,
             boolean needsDeltas,
-            Pace pace,
-            int resendDelayMillis)
+            Pace pace)
             implements PlayerRequest {
         @Override
         public long playerId() {

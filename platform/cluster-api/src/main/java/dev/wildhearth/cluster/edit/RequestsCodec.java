@@ -60,7 +60,6 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
         writer.writeBoolean(edit.wasUnanswered());
         writer.writeBoolean(edit.needsDeltas());
         PACE_CODEC.write(writer, edit.pace());
-        writer.writeInt(edit.resendDelayMillis());
     }
 
     private static PlayerRequest readAbbreviatedEdit(ByteReader reader, @Nullable PlayerRequest previous) {
@@ -80,7 +79,6 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                PACE_CODEC.read(reader),
-                reader.readInt());
+                PACE_CODEC.read(reader));
     }
 }

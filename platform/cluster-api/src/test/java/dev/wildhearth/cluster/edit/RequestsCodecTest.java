@@ -58,7 +58,6 @@ class RequestsCodecTest {
                 number == 2,
                 number % 2 == 1,
                 number == 1,
-                List.of(PlayerRequest.Pace.values()).get(number % 3),
-                (int) (number % 4) * 1500);
+                List.of(PlayerRequest.Pace.values()).get(number % 3));
     }
 }

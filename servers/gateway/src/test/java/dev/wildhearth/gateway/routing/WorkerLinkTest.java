@@ -100,7 +100,6 @@ class WorkerLinkTest {
                 false,
                 false,
                 false,
-                PlayerRequest.Pace.ORDINARY,
-                0);
+                PlayerRequest.Pace.ORDINARY);
     }
 }

@@ -20,7 +20,6 @@ import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
@@ -59,11 +58,6 @@ final class ActionTask extends PlayerTask {
     @Override
     protected long getArrivalNanos() {
         return action.arrivalNanos;
-    }
-
-    @Override
-    protected long getResendDelayNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(action.request.resendDelayMillis());
     }
 
     @Override

@@ -102,7 +102,6 @@ final class AdmissionPolicy {
     private boolean isOverdue(Action action) {
         return action.request.pace() == Pace.OVERDUE
                 || (scheduler.getLargeBacklogNanos() >= MIN_SHEDDING_BACKLOG_NANOS
-                        && worker.loop().getMonotonicNanos() - action.arrivalNanos
-                                > MIN_SHEDDING_BACKLOG_NANOS / 2 + scheduler.getOutageAllowanceNanos());
+                        && worker.loop().getMonotonicNanos() - action.arrivalNanos > MIN_SHEDDING_BACKLOG_NANOS / 2);
     }
 }

@@ -15,7 +15,6 @@ final class BacklogMeter {
     private static final int PEAK_DECAY_DIVISOR = 64;
 
     private final QueueDelay queueDelay;
-    private final OutageAllowance outageAllowance = new OutageAllowance();
     private long peakWaitNanos;
     private long busyNanos;
     private long largeBacklogNanos;
@@ -34,33 +33,15 @@ final class BacklogMeter {
         return largeBacklogNanos;
     }
 
-    long getOutageAllowanceNanos() {
-        return outageAllowance.getAllowanceNanos();
-    }
-
     /** A player's edit leaves the run queue {@code waitNanos} after its arrival. */
     void recordWait(long waitNanos) {
         peakWaitNanos = Math.max(waitNanos, peakWaitNanos - peakWaitNanos / PEAK_DECAY_DIVISOR);
     }
 
-    /** A large edit leaves the run queue {@code ageNanos} after it was first sent to any worker. */
-    void recordLargeEditAge(long ageNanos) {
-        outageAllowance.recordExcessWait(ageNanos - largeBacklogNanos);
-    }
-
     /** The flags say which kinds of players' edits remain that wait only for this worker's capacity. */
-    void finishSlice(boolean hasSmallEdits, boolean hasLargeEdits, boolean isStalled, long nowNanos) {
+    void finishSlice(boolean hasSmallEdits, boolean hasLargeEdits, long nowNanos) {
         long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, MAX_GAP_NANOS);
-        if (hasLargeEdits) {
-            largeBacklogNanos += elapsedNanos;
-            outageAllowance.recordProgress(elapsedNanos);
-        } else if (largeBacklogNanos > 0) {
-            outageAllowance.endBacklog();
-            // A stall is detected late, so the backlog before it may be part of the outage.
-            outageAllowance.recordInterruption(isStalled ? largeBacklogNanos : 0);
-            largeBacklogNanos = 0;
-        }
-        outageAllowance.recordInterruption(nowNanos - lastSliceEndNanos - (hasLargeEdits ? elapsedNanos : 0));
+        largeBacklogNanos = hasLargeEdits ? largeBacklogNanos + elapsedNanos : 0;
         if (hasSmallEdits || hasLargeEdits) {
             busyNanos += elapsedNanos;
         } else {

@@ -63,11 +63,6 @@ public final class EditScheduler implements SessionLeases.Listener {
         return backlog.getLargeBacklogNanos();
     }
 
-    /** Returns how much of a large edit's wait is due to an outage and its backlog. */
-    public long getOutageAllowanceNanos() {
-        return backlog.getOutageAllowanceNanos();
-    }
-
     /** Returns this worker's {@link dev.wildhearth.runtime.QueueDelay}. */
     public long getQueueDelayNanos() {
         return backlog.getDelayNanos();

@@ -67,11 +67,6 @@ public abstract class PendingEdit {
 
     public abstract ResourceSet getResources();
 
-    /** Returns how long before its arrival a player's edit was first sent to any worker. */
-    protected long getResendDelayNanos() {
-        return 0;
-    }
-
     /** Returns when a player's edit reached this worker, or 0 for other work. */
     protected long getArrivalNanos() {
         return 0;

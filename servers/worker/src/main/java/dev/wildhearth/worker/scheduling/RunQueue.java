@@ -154,11 +154,7 @@ final class RunQueue {
         PendingEdit edit = queue.edits.remove();
         edit.isQueued = false;
         if (edit.getArrivalNanos() != 0) {
-            long waitNanos = startNanos - edit.getArrivalNanos();
-            backlog.recordWait(waitNanos);
-            if (queue.workClass == WorkClass.LARGE) {
-                backlog.recordLargeEditAge(waitNanos + edit.getResendDelayNanos());
-            }
+            backlog.recordWait(startNanos - edit.getArrivalNanos());
         }
         isRunning = true;
         runner.accept(edit);
@@ -189,7 +185,7 @@ final class RunQueue {
         boolean hasLargeEdits = !isStalled && hasEdits(WorkClass.LARGE);
         boolean hasSmallEdits =
                 !isStalled && (hasEdits(WorkClass.PLAYER) || hasEdits(WorkClass.BULK) || hasEdits(WorkClass.RESUMED));
-        backlog.finishSlice(hasSmallEdits, hasLargeEdits, isStalled, nowNanos);
+        backlog.finishSlice(hasSmallEdits, hasLargeEdits, nowNanos);
         listener.onSliceEnded(isDrained);
     }
 }

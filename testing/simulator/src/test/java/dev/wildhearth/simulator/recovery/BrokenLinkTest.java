@@ -141,8 +141,7 @@ class BrokenLinkTest {
                     false,
                     false,
                     false,
-                    PlayerRequest.Pace.ORDINARY,
-                    0))));
+                    PlayerRequest.Pace.ORDINARY))));
             connection.send(EditProtocol.Requests.PING);
             cluster.runMillis(1500);
 
