@@ -18,6 +18,7 @@ final class BacklogMeter {
     private long peakWaitNanos;
     private long busyNanos;
     private long largeBacklogNanos;
+    private boolean hasRunLargeEdit;
     private long lastSliceEndNanos;
 
     BacklogMeter(Metrics.Gauge millisGauge) {
@@ -38,11 +39,23 @@ final class BacklogMeter {
         peakWaitNanos = Math.max(waitNanos, peakWaitNanos - peakWaitNanos / PEAK_DECAY_DIVISOR);
     }
 
-    /** The flags say which kinds of players' edits remain that wait only for this worker's capacity. */
-    void finishSlice(boolean hasSmallEdits, boolean hasLargeEdits, long nowNanos) {
+    void recordLargeEdit() {
+        hasRunLargeEdit = true;
+    }
+
+    /**
+     * The first two flags say which kinds of players' edits remain in the queue. A slow log also counts as a stall, but
+     * lets some large edits run, so only a stall in which none ran suspends the time of their backlog.
+     */
+    void finishSlice(boolean hasSmallEdits, boolean hasLargeEdits, boolean isStalled, long nowNanos) {
         long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, MAX_GAP_NANOS);
-        largeBacklogNanos = hasLargeEdits ? largeBacklogNanos + elapsedNanos : 0;
-        if (hasSmallEdits || hasLargeEdits) {
+        if (!hasLargeEdits) {
+            largeBacklogNanos = 0;
+        } else if (!isStalled || hasRunLargeEdit) {
+            largeBacklogNanos += elapsedNanos;
+        }
+        hasRunLargeEdit = false;
+        if (!isStalled && (hasSmallEdits || hasLargeEdits)) {
             busyNanos += elapsedNanos;
         } else {
             busyNanos = 0;

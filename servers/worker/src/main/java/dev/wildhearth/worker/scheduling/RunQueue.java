@@ -156,6 +156,9 @@ final class RunQueue {
         if (edit.getArrivalNanos() != 0) {
             backlog.recordWait(startNanos - edit.getArrivalNanos());
         }
+        if (queue.workClass == WorkClass.LARGE) {
+            backlog.recordLargeEdit();
+        }
         isRunning = true;
         runner.accept(edit);
         isRunning = false;
@@ -182,10 +185,8 @@ final class RunQueue {
 
     private void finishSlice(boolean isDrained, long nowNanos) {
         boolean isStalled = listener.isStalled(nowNanos);
-        boolean hasLargeEdits = !isStalled && hasEdits(WorkClass.LARGE);
-        boolean hasSmallEdits =
-                !isStalled && (hasEdits(WorkClass.PLAYER) || hasEdits(WorkClass.BULK) || hasEdits(WorkClass.RESUMED));
-        backlog.finishSlice(hasSmallEdits, hasLargeEdits, nowNanos);
+        boolean hasSmallEdits = hasEdits(WorkClass.PLAYER) || hasEdits(WorkClass.BULK) || hasEdits(WorkClass.RESUMED);
+        backlog.finishSlice(hasSmallEdits, hasEdits(WorkClass.LARGE), isStalled, nowNanos);
         listener.onSliceEnded(isDrained);
     }
 }
