@@ -64,3 +64,9 @@ several seconds to time out.
 
 Random seeds never caught the broken view cursor in 500 tries. A gateway must lag on a chunk while it can still read the
 player's record, and no fault kind aims at that.
+
+## A final view that is sampled during a repair
+
+Seed 140000119 at b2ab2d0e fails `convergence`: a viewer lacks a chunk. A comparison finds a store's wrong copies during the second before the final sample, and gateways
+then unload and resend the affected chunks, as documented. With only the sampling time changed, the seed passes at 11.67 s and from 11.90 s on, and fails between 11.77 and 11.87 s.
+So the view was right, and the sample came too early. The check is unchanged. A replacement that is as strict would start its second only once no comparison is pending.

@@ -113,7 +113,7 @@ public final class SeedRun {
         cluster.waitUntilReplicated();
         checkCopies(faults.hasDamagedRows());
         checkAuditRetention();
-        checkCheckResult(evidence.verifyRun(), faults.getUndecidableInvariants());
+        requireNoViolations(evidence.verifyRun(), faults.getUndecidableInvariants());
     }
 
     /** Returns how much slower the CPUs are during the faults, or nothing if work takes no time in this seed. */
@@ -163,7 +163,7 @@ public final class SeedRun {
         }
     }
 
-    private void checkCheckResult(CheckResult checkResult, Set<Invariant> undecidableInvariants) {
+    private void requireNoViolations(CheckResult checkResult, Set<Invariant> undecidableInvariants) {
         checkResult.statistics().forEach((name, count) -> cluster.getTrace().addCount("checked." + name, count));
         List<String> violations = checkResult.violations().stream()
                 .filter(violation -> !undecidableInvariants.contains(violation.invariant()))
