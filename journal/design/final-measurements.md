@@ -218,3 +218,26 @@ ada227b sustains the load without a failed edit, in 1.8 times the memory, with r
 
 Round 1 was the worst for both commits. It followed the generation of the world and had the most waiting for the host;
 these runs do not separate the two effects.
+
+## Runs of 0.3.0 that the performance page no longer has
+
+| | 0.3.0 at f7f4fd02 | 0.2.0, cd8143a5 |
+|---|---|---|
+| Runs that pass | 2 of 3 | 1 of 3 |
+| Worst p99 (limit 50), ms | **55**, 44, 47 | **80**, **58**, 35 |
+| `ack` p50; p99 of all edits, ms | 14, 13, 14; 43, 36, 39 | 17, 13, 12; 66, 36, 30 |
+| Worst group's visibility p99 (limit 100), ms | 86, 79, 82 | **108**, 75, 73 |
+| Server cores | 11.7, 11.5, 11.7 | 13.1, 11.6, 11.1 |
+| Server memory, GiB | 52, 52, 51 | 48, 47, 48 |
+| Steal time, cores | 0.0, 0.0, 0.0 | 0.8, 0.0, 0.0 |
+
+An earlier series of that kind had a worst p99 of **57**, 43 and 48 ms at ddb3c886, and 46, 35 and **58** ms for 0.2.0.
+At f7f4fd02, gateways use 4.4 cores, workers 3.3, chunk stores 2.0, lock replicas 1.1 and commit log replicas 1.0.
+
+| Scenario | Commit | Result | Figures |
+|---|---|---|---|
+| `crowd.yaml` | bbad1bd9 | **Fails**, in an invalid run | Worst p99 **197 ms** (limit 100); visibility p99 **234 ms** (100) and p99.9 **419 ms** (200). Lock waits and chunk loads miss their limits too. The host took 0.7 cores, and the generator's lag was **6.9 ms** (5). |
+| `crowd.yaml` | f3c077ef | **Fails**, in an invalid run | Worst p99 **116 ms** (limit 100); visibility p99 **113 ms** (100) and p99.9 **315 ms** (200). The host took 1.3 cores, and the generator's lag was **5.3 ms** (5). |
+
+In `crowd.yaml`, servers and bots share all cores, and used 15.8 and 9.7 of them at bbad1bd9, and 13.6 and 9.3 at f3c077ef. The two runs had different machines, so
+the cause of their difference is unknown. A build before c33b0fc passed, with a worst p99 of 27 ms.
