@@ -27,3 +27,8 @@ single-lease query opens a connection per call, so the lock service got a query 
 
 The first version tinted every area by its worker. At 512 x 512 chunks, that mosaic hid the terrain and the few busy
 areas, so idle areas now fade as the view widens.
+
+## A click that the inventory displaced
+
+The browser test once waited in vain for "Get starter items: saved". That button was below the inventory, whose slots appear after the login and moved it by 145 px.
+If that happened between the press and the release, the click was lost. With a 40 ms click soon after joining, on a busy machine, 3 of 130 were lost. With the button above the inventory, none of 132 was.

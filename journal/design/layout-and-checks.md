@@ -50,3 +50,8 @@ returns a `CheckResult`. A *probe* goes to the lock replicas; the gateway sends 
 and `LogWitness` became `QualifiedPosition`. The trace hashes of seeds 1 to 3 were unchanged in a rehearsal of these renames.
 
 The worker's tests could not move into the worker's module: they need the simulator, which depends on the worker, and Maven refuses that cycle even in test scope.
+
+## Result
+
+On an otherwise idle machine with 32 cores, the checks take 9 min 41 s: 556 s for the process tests, 559 s for lint, 499 s for the unit tests. They saturate the cores,
+with a load average near 100, so they expose races that the sequential run did not. Lint runs without the optimizing compiler, which is the next thing to try.
