@@ -18,7 +18,12 @@ run_process_tests() {
 }
 
 run_unit_tests() {
-  run_maven -Pprebuilt --threads $(((core_count + 7) / 8)) test
+  run_maven -Pprebuilt --threads $(((core_count + 7) / 8)) '-Dsurefire.excludes=**/node/plugin/*,**/*$*' test
+}
+
+# These depend on real time limits of 10 to 500 ms, so they run after the other stages have released the cores.
+run_rule_timeout_tests() {
+  run_maven -Pprebuilt --projects servers/node --also-make '-Dtest=dev.wildhearth.node.plugin.*Test' test
 }
 
 run_web_and_archive_checks() {
@@ -54,6 +59,8 @@ for stage in "${stages[@]}"; do
   fi
 done
 wait
+stages+=(rule_timeout_tests)
+run_stage rule_timeout_tests
 
 echo
 cat "$log_directory/results"

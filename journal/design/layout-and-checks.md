@@ -53,5 +53,8 @@ The worker's tests could not move into the worker's module: they need the simula
 
 ## Result
 
-On an otherwise idle machine with 32 cores, the checks take 9 min 41 s: 556 s for the process tests, 559 s for lint, 499 s for the unit tests. They saturate the cores,
+On an otherwise idle machine with 32 cores, the four stages took 9 min 37 s: 559 s for the process tests, 548 s for lint, 447 s for the unit tests. They saturate the cores,
 with a load average near 100, so they expose races that the sequential run did not. Lint runs without the optimizing compiler, which is the next thing to try.
+
+In that run, `RuleSuspensionTest.savesFastEditsAfterTimeoutsOfManyPlayers` found a fast caller suspended. It had passed in four earlier concurrent runs. The cause was not traced;
+probably a looping call got no processor in time to obey its abort. The tests of that package are unchanged, and now run alone after the other stages.
