@@ -30,7 +30,6 @@ These stay on the wall clock.
 | Use | Why |
 |---|---|
 | Validity of tokens and certificates; their creation | Calendar times of other systems. A gateway whose clock is behind accepts an expired token. |
-| The start of the clock of edits' deadlines | Nothing else measures a complete outage ([client-55](../bugs/client-55.md)) |
 | Travel allowance at a login | Clamped to 0-30 s of travel |
 | The login queue's window for resuming players | Decides only who waits |
 | Interval of routine comparisons, and its metric | A step in either direction starts a comparison early, at most one per 10 minutes and copy |

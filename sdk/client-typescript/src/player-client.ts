@@ -26,6 +26,9 @@ import { computeDistance, isSamePosition, SpeedLimit } from "./speed-limit.js";
 import type { Connection, ConnectionHandler } from "./transport.js";
 import { copyPosition, WorldView, type Position } from "./world-view.js";
 
+/** Servers count a complete outage as only this long, so a higher age could be exceeded. */
+const MAX_EDIT_AGE_MILLIS = 4 * 60 * 60 * 1000;
+
 export interface ClientOptions {
   /** Opens a connection. Successive values of `attemptIndex` should select different gateways. */
   connect: (attemptIndex: number, handler: ConnectionHandler) => Connection;
@@ -377,7 +380,9 @@ export class PlayerClient {
     this.view.applyFrame(frame);
     this.predictedView.applyFrame(frame);
     if (frame.stampUnixMillis && this.options.maxEditAgeMillis)
-      this.edits.setDeadline(frame.stampUnixMillis + BigInt(Math.round(this.options.maxEditAgeMillis)));
+      this.edits.setDeadline(
+        frame.stampUnixMillis + BigInt(Math.round(Math.min(this.options.maxEditAgeMillis, MAX_EDIT_AGE_MILLIS))),
+      );
     for (const reply of frame.editReplies) {
       this.needsResend ||= reply.outcome === Outcome.RETRY;
       this.edits.applyReply(reply);

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * call its methods on its {@link Scheduler}.
  */
 public final class WildhearthClient {
+    /** Servers count a complete outage as only this long, so a higher age could be exceeded. */
+    private static final long MAX_EDIT_AGE_MILLIS = Duration.ofHours(4).toMillis();
+
     public static final int PROTOCOL_VERSION = 1;
 
     /** The resolution of all timeouts. One timer per client replaces one per edit. */
@@ -387,8 +390,8 @@ public final class WildhearthClient {
             resumeState.applyFrame(receivedFrame);
             ServerFrame frame = receivedFrame.getOtherFields();
             if (frame.getStampUnixMillis() != 0 && settings.maxEditAge().isPresent()) {
-                window.setEditDeadline(
-                        frame.getStampUnixMillis() + settings.maxEditAge().get().toMillis());
+                long ageMillis = Math.min(settings.maxEditAge().get().toMillis(), MAX_EDIT_AGE_MILLIS);
+                window.setEditDeadline(frame.getStampUnixMillis() + ageMillis);
             }
             if (frame.hasContent()) {
                 path.setMovementCheck(frame.getContent().getHasMovementCheck());

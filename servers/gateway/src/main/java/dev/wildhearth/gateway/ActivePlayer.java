@@ -300,8 +300,10 @@ final class ActivePlayer implements DeferredFrames.Handler {
     }
 
     private EventLoop.Timer startStamps() {
+        // A stamp of 0 would mean none, and leave the edits without a deadline.
         Runnable sendStamp = () -> sender.startDelayedReply()
-                .setStampUnixMillis(services.router().getDeadlineClock().getMillis());
+                .setStampUnixMillis(
+                        Math.max(1, services.router().getDeadlineClock().getMillis()));
         sendStamp.run();
         return services.loop().scheduleRepeating(STAMP_INTERVAL, sendStamp);
     }

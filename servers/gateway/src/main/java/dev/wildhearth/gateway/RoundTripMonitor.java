@@ -89,12 +89,12 @@ final class RoundTripMonitor {
 
         @Override
         public void onMessage(EditProtocol.Replies replies) {
-            if (replies.deadlineClockNanos() != 0) {
-                deadlineClock.advanceTo(replies.deadlineClockNanos());
+            if (replies.deadlineClockMillis() != 0) {
+                deadlineClock.advanceTo(replies.deadlineClockMillis());
                 if (pingNanos != 0) {
                     // The worker read its clock after pingNanos.
-                    deadlineClock.limitTo(
-                            replies.deadlineClockNanos() + context.loop().getMonotonicNanos() - pingNanos);
+                    long roundTripMillis = Math.ceilDiv(context.loop().getMonotonicNanos() - pingNanos, 1_000_000);
+                    deadlineClock.limitTo(replies.deadlineClockMillis() + roundTripMillis);
                 }
             }
             if (pingNanos > answeredPingRoundNanos) {

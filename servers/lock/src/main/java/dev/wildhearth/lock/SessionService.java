@@ -2,7 +2,6 @@ package dev.wildhearth.lock;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionEndReason;
 import dev.wildhearth.cluster.lock.SessionId;
@@ -16,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +28,7 @@ final class SessionService implements LockState.Observer {
     private final SessionDeadlines deadlines;
     private final PlacementService placement;
     private final WorldClockService worldClock;
-    private final DeadlineClock deadlineClock;
+    private final DeadlineClockService deadlineClock;
     private final Set<Client> clients = new LinkedHashSet<>();
 
     /** The renewals that wait for the reset of their session's silence. */
@@ -40,7 +38,7 @@ final class SessionService implements LockState.Observer {
         this.context = context;
         this.placement = placement;
         this.worldClock = worldClock;
-        deadlineClock = new DeadlineClock(context.node().loop());
+        deadlineClock = new DeadlineClockService(context, worldClock);
         sessions = context.state().sessions;
         deadlines = new SessionDeadlines(
                 context.state(), context.settings().revocationTimeout(), context.getMonotonicNanos());
@@ -99,6 +97,7 @@ final class SessionService implements LockState.Observer {
 
     @Override
     public void onWitnessRestored(LockWitness witness) {
+        deadlineClock.startClock();
         LOGGER.error(
                 "most disks of the lock service were rolled back, or the commit log has accepted a rollback; ended all sessions, raised the counters and restored the plug-in version: lastSessionId={} lastToken={} version={}",
                 witness.lastSessionId(),
@@ -137,18 +136,8 @@ final class SessionService implements LockState.Observer {
                                 session.termMillis,
                                 context.state().createWitness(),
                                 worldClock.getNanos(),
-                                deadlineClock.getNanos())
+                                deadlineClock.getMillis(session.getId()))
                         : new SessionProtocol.Superseded(session.getId()));
-    }
-
-    /** A start takes the later of two wall clocks, because one that is behind would let pending edits run late. */
-    private void updateDeadlineClock(SessionProtocol.Open open) {
-        if (open.deadlineClockNanos() > 0) {
-            deadlineClock.advanceTo(open.deadlineClockNanos());
-        } else if (!deadlineClock.isSet()) {
-            deadlineClock.advanceTo(TimeUnit.MILLISECONDS.toNanos(
-                    Math.max(open.wallClockMillis(), context.node().loop().getWallClockMillis())));
-        }
     }
 
     private void sendToProcess(NodeId worker, long processId, SessionProtocol.Response response) {
@@ -177,7 +166,7 @@ final class SessionService implements LockState.Observer {
                     } else {
                         worldClock.startClock(open.wallClockMillis());
                     }
-                    updateDeadlineClock(open);
+                    deadlineClock.adoptWorkerTime(open.deadlineClockMillis());
                     open.formerProcessIds()
                             .forEach(formerId -> context.proposeCommand(
                                     new LockCommand.CloseSession(connection.getPeer(), formerId)));
@@ -193,7 +182,7 @@ final class SessionService implements LockState.Observer {
                 }
                 case SessionProtocol.Renew renew -> {
                     worldClock.adoptWorkerTime(renew.worldNanos());
-                    deadlineClock.advanceTo(renew.deadlineClockNanos());
+                    deadlineClock.adoptWorkerTime(renew.deadlineClockMillis());
                     renewSession(renew);
                 }
                 case SessionProtocol.RestoreWitness restore ->
@@ -240,7 +229,7 @@ final class SessionService implements LockState.Observer {
                                 renew.sentAtNanos(),
                                 context.state().createWitness(),
                                 worldClock.getNanos(),
-                                deadlineClock.getNanos()));
+                                deadlineClock.getMillis(sessionId)));
                     }
                 });
             }

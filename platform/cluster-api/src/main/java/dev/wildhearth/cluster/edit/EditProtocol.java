@@ -29,14 +29,14 @@ public final class EditProtocol {
      *
      * @param lacksPartition set only in the answer to a ping
      * @param queueDelayMicros the worker's {@link dev.wildhearth.runtime.QueueDelay}
-     * @param deadlineClockNanos the worker's {@link dev.wildhearth.cluster.lock.DeadlineClock}, or 0 if the message has no reading
+     * @param deadlineClockMillis the worker's {@link dev.wildhearth.cluster.lock.DeadlineClock}, or 0 if the message has no reading
      */
     public record Replies(
             List<PlayerReply> replies,
             BatchingHint hint,
             boolean lacksPartition,
             int queueDelayMicros,
-            long deadlineClockNanos) {
+            long deadlineClockMillis) {
         /** The answer to a ping from a worker that can commit. */
         public static final Replies READY = new Replies(List.of(), BatchingHint.NONE);
 
@@ -50,8 +50,8 @@ public final class EditProtocol {
             this(replies, hint, false, 0, 0);
         }
 
-        public Replies withDeadlineClock(long clockNanos) {
-            return new Replies(replies, hint, lacksPartition, queueDelayMicros, clockNanos);
+        public Replies withDeadlineClock(long clockMillis) {
+            return new Replies(replies, hint, lacksPartition, queueDelayMicros, clockMillis);
         }
     }
 

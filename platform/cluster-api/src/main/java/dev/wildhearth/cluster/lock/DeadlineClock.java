@@ -1,19 +1,60 @@
 package dev.wildhearth.cluster.lock;
 
 import dev.wildhearth.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The time of gateways' stamps and edits' deadlines. The lock leader and the workers exchange it like the {@link WorldClock},
- * and gateways follow the workers. It is not stored, but starts from the Unix time whenever no running node has it, so that it
- * counts a complete outage, during which clients' edits age.
+ * and gateways follow the workers. No server can measure a complete outage, during which clients' edits age, so the clock then
+ * skips past all pending deadlines.
  */
-public final class DeadlineClock extends SharedClock {
+public final class DeadlineClock {
+    /** The most that keeps the start below 2^63 for every session id. SDKs limit an edit's maximum age to it. */
+    private static final Duration SKIP_PER_SESSION = Duration.ofHours(4);
+
+    private final EventLoop loop;
+
+    /** The reading that was adopted last, or 0. */
+    private long baseMillis;
+
+    /** The monotonic time of that adoption. */
+    private long baseNanos;
+
     public DeadlineClock(EventLoop loop) {
-        super(loop);
+        this.loop = loop;
     }
 
-    /** Sets this clock back to {@code maxNanos} if it is later. Only a gateway may, because no node adopts its readings. */
-    public void limitTo(long maxNanos) {
-        offsetNanos -= Math.max(0, getNanos() - maxNanos);
+    /** Returns a time that exceeds the deadlines of every clock that was started with a lower {@code lastSessionId}. */
+    public static long computeStartMillis(long worldMillis, long lastSessionId) {
+        return worldMillis + lastSessionId * SKIP_PER_SESSION.toMillis();
+    }
+
+    public boolean isSet() {
+        return baseMillis != 0;
+    }
+
+    /** Returns 0 until the clock is set. */
+    public long getMillis() {
+        return isSet() ? baseMillis + TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicNanos() - baseNanos) : 0;
+    }
+
+    /** Adopts {@code readingMillis}, a past reading of another clock, if it is later than this one's. */
+    public void advanceTo(long readingMillis) {
+        if (readingMillis > getMillis()) {
+            setMillis(readingMillis);
+        }
+    }
+
+    /** Sets this clock back to {@code maxMillis} if it is later. Only a gateway may, because no node adopts its readings. */
+    public void limitTo(long maxMillis) {
+        if (maxMillis < getMillis()) {
+            setMillis(maxMillis);
+        }
+    }
+
+    private void setMillis(long millis) {
+        baseMillis = millis;
+        baseNanos = loop.getMonotonicNanos();
     }
 }

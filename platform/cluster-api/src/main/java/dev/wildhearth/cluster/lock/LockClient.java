@@ -220,7 +220,7 @@ public final class LockClient implements LockSession {
                     isDraining,
                     unreachablePartitionCount,
                     worldClock.getNanos(),
-                    deadlineClock.getNanos()));
+                    deadlineClock.getMillis()));
         } else if (unreachablePartitionCount < ALL_PARTITIONS) {
             nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
             sessionConnection.send(new SessionProtocol.Open(
@@ -230,7 +230,7 @@ public final class LockClient implements LockSession {
                     isDraining,
                     unreachablePartitionCount,
                     worldClock.isSet() ? worldClock.getNanos() : 0,
-                    deadlineClock.isSet() ? deadlineClock.getNanos() : 0,
+                    deadlineClock.getMillis(),
                     context.loop().getWallClockMillis()));
         }
     }
@@ -288,7 +288,7 @@ public final class LockClient implements LockSession {
         }
         lastSessionId = opened.sessionId().value();
         worldClock.advanceTo(opened.worldNanos());
-        deadlineClock.advanceTo(opened.deadlineClockNanos());
+        deadlineClock.advanceTo(opened.deadlineClockMillis());
         isFirstSession = false;
         formerProcessIds.clear();
         isSuperseded = false;
@@ -307,7 +307,7 @@ public final class LockClient implements LockSession {
                 return;
             }
             worldClock.advanceTo(renewed.worldNanos());
-            deadlineClock.advanceTo(renewed.deadlineClockNanos());
+            deadlineClock.advanceTo(renewed.deadlineClockMillis());
             prober.recordRenewal(isValid());
             validUntilNanos = Math.max(validUntilNanos, renewed.sentAtNanos() + termNanos * VALID_TERM_PERCENT / 100);
             listener.onSessionRenewed();

@@ -64,10 +64,10 @@ public interface LockSession {
     /** Returns whether a session is open and its local deadline has not passed. */
     boolean isValid();
 
-    /** Returns this process's clock, which is set before the first session opens. */
+    /** Returns this process's clock, which can be set up to a session term after the first session opens. */
     WorldClock getWorldClock();
 
-    /** Returns the clock of edits' deadlines, which is set before the first session opens. */
+    /** Returns the clock of edits' deadlines, which can be set up to a session term after the first session opens. */
     DeadlineClock getDeadlineClock();
 
     /** Returns the result of the latest {@link #sendProbe}, or 0. */

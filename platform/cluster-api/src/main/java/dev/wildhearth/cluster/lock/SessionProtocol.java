@@ -24,7 +24,7 @@ public final class SessionProtocol {
      *
      * @param formerProcessIds earlier ids of the same process, whose sessions end first
      * @param worldNanos the worker's {@link WorldClock}, or 0 if it is not set
-     * @param deadlineClockNanos the worker's {@link DeadlineClock}, or 0 if it is not set
+     * @param deadlineClockMillis the worker's {@link DeadlineClock}, or 0 if it is not set
      * @param wallClockMillis used only to start a clock that neither the worker nor the leader has
      */
     @Tag(1)
@@ -35,7 +35,7 @@ public final class SessionProtocol {
             boolean isDraining,
             int unreachablePartitionCount,
             long worldNanos,
-            long deadlineClockNanos,
+            long deadlineClockMillis,
             long wallClockMillis)
             implements Request {}
 
@@ -48,7 +48,7 @@ public final class SessionProtocol {
             boolean isDraining,
             int unreachablePartitionCount,
             long worldNanos,
-            long deadlineClockNanos)
+            long deadlineClockMillis)
             implements Request, Idempotent {}
 
     /** Ends the process's session, if it has one. */
@@ -65,13 +65,13 @@ public final class SessionProtocol {
     /** The session is committed. It is not valid before its first renewal. */
     @Tag(1)
     public record Opened(
-            SessionId sessionId, int termMillis, LockWitness witness, long worldNanos, long deadlineClockNanos)
+            SessionId sessionId, int termMillis, LockWitness witness, long worldNanos, long deadlineClockMillis)
             implements Response {}
 
     /** The session does not expire within one term of the leader's receipt of the renewal. */
     @Tag(2)
     public record Renewed(
-            SessionId sessionId, long sentAtNanos, LockWitness witness, long worldNanos, long deadlineClockNanos)
+            SessionId sessionId, long sentAtNanos, LockWitness witness, long worldNanos, long deadlineClockMillis)
             implements Response {}
 
     /** The end of the session is committed. */

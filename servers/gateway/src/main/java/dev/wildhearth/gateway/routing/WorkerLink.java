@@ -216,8 +216,8 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             lacksPartition = message.lacksPartition();
         }
         hasAnswered = true;
-        if (message.deadlineClockNanos() != 0) {
-            router.getDeadlineClock().advanceTo(message.deadlineClockNanos());
+        if (message.deadlineClockMillis() != 0) {
+            router.getDeadlineClock().advanceTo(message.deadlineClockMillis());
         }
         hint = message.hint();
         queueDelayNanos = TimeUnit.MICROSECONDS.toNanos(message.queueDelayMicros());

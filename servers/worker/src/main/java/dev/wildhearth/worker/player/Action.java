@@ -79,7 +79,8 @@ final class Action {
 
     boolean isPastDeadline(DeadlineClock clock) {
         long deadlineUnixMillis = request.preconditions().deadlineUnixMillis();
-        return deadlineUnixMillis != 0 && Long.compareUnsigned(clock.getMillis(), deadlineUnixMillis) > 0;
+        return deadlineUnixMillis != 0
+                && (!clock.isSet() || Long.compareUnsigned(clock.getMillis(), deadlineUnixMillis) > 0);
     }
 
     boolean isRuleSkipped() {

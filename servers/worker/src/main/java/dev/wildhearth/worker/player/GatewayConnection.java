@@ -50,7 +50,7 @@ public final class GatewayConnection {
         connection.send(
                 answer.equals(EditProtocol.Replies.STALLED)
                         ? answer
-                        : answer.withDeadlineClock(deadlineClock.getNanos()));
+                        : answer.withDeadlineClock(deadlineClock.getMillis()));
     }
 
     public boolean pollPartialMessage() {
@@ -78,11 +78,7 @@ public final class GatewayConnection {
 
     private void flushReplies() {
         connection.send(new EditProtocol.Replies(
-                replies,
-                hint,
-                false,
-                WorkerTrace.toMicros(queueDelayNanos.getAsLong()),
-                deadlineClock.isSet() ? deadlineClock.getNanos() : 0));
+                replies, hint, false, WorkerTrace.toMicros(queueDelayNanos.getAsLong()), deadlineClock.getMillis()));
         replies = new ArrayList<>();
     }
 }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An edit expires at its maximum age, and not earlier, under wrong wall clocks and across restarts. */
+/** An edit expires at its maximum age under wrong wall clocks and across restarts, and earlier only in a complete outage. */
 class EditAgeTest {
     private final TestCluster cluster = new TestCluster();
 
@@ -88,28 +88,45 @@ class EditAgeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5,SAVED", "40,EXPIRED"})
-    void completeOutageCountsTowardsAge(int outageSeconds, EditResult.Status expected) {
-        assertThat(submitDuringOutage(Duration.ofSeconds(outageSeconds), Duration.ZERO))
-                .isEqualTo(expected);
-    }
-
-    @Test
-    @KnownBug(id = "client-55", failure = "status of the late edit")
-    void completeOutageCountsAlsoIfWallClocksAreSetBack() {
-        assertThat(submitDuringOutage(Duration.ofSeconds(40), Duration.ofMinutes(-1)))
-                .as("status of the late edit")
-                .isEqualTo(EditResult.Status.EXPIRED);
-    }
-
-    private EditResult.Status submitDuringOutage(Duration outage, Duration wallClockStep) {
+    @CsvSource({"40,0", "40,-20", "40,-60", "40,-3600", "40,3600", "5,0"})
+    void completeOutageExpiresPendingEditWhateverTheWallClocks(int outageSeconds, int stepSeconds) {
         PlayerClient client = logIn(Duration.ofSeconds(30));
         cluster.servers.getNodes().forEach(ClusterNode::losePower);
         var result = client.getSdk().submitAsync(Town.changeAllChunks());
-        cluster.stepWallClocks(wallClockStep);
-        cluster.runMillis(outage.toMillis());
+        cluster.stepWallClocks(Duration.ofSeconds(stepSeconds));
+        if (stepSeconds != 0) {
+            long nowMillis = cluster.servers.getClockMillis();
+            cluster.servers
+                    .getNodes()
+                    .forEach(node -> cluster.servers
+                            .getTimeline()
+                            .addClockStep(node.getId().toString(), nowMillis, nowMillis));
+        }
+        cluster.runMillis(outageSeconds * 1000L);
         cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
-        return cluster.waitForResult(result).status();
+
+        assertThat(cluster.waitForResult(result).status()).isEqualTo(EditResult.Status.EXPIRED);
+        cluster.runMillis(2000);
+        assertThat(cluster.runEdit(client, Town.changeAllChunks()).status()).isEqualTo(EditResult.Status.SAVED);
+    }
+
+    @Test
+    void pendingEditSurvivesIfNewWorkerIsFirstToReachNewLockLeader() {
+        PlayerClient client = logIn(Duration.ofSeconds(30));
+        Fault stall = stallLink(client);
+        var result = client.getSdk().submitAsync(Town.changeAllChunks());
+        List<NodeId> workerIds = cluster.servers.getNodeIds(Role.WORKER);
+        Fault delay = cluster.links.blockOneWay(
+                workerIds.subList(1, workerIds.size()), cluster.servers.getNodeIds(Role.LOCK));
+        cluster.servers.getNodes(Role.LOCK).forEach(ClusterNode::losePower);
+        cluster.servers.getNodes(Role.WORKER).getFirst().losePower();
+        cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
+        cluster.runMillis(1500);
+        delay.reversal().run();
+        cluster.runMillis(3000);
+        stall.reversal().run();
+
+        assertThat(cluster.waitForResult(result).status()).isEqualTo(EditResult.Status.SAVED);
     }
 
     private void assertOnlyLateEditExpires(PlayerClient client) {
