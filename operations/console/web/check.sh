@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Type-checks, lints and tests the TypeScript SDK and the console's web code. `./wildhearth test` runs it.
+# Type-checks, lints and tests the TypeScript SDK and the console's web code, and follows the tutorial. `./wildhearth test` runs it.
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 
@@ -19,7 +19,8 @@ mvn --batch-mode --quiet ${MAVEN_PROFILE:+"-P$MAVEN_PROFILE"} test --projects te
 
 CHROMIUM=${CHROMIUM:-$(command -v chromium || command -v chromium-browser || command -v google-chrome || true)}
 if [[ -z $CHROMIUM ]]; then
-  echo "SKIPPED: the console's browser test. Install Chromium, or set CHROMIUM to its path." >&2
+  echo "SKIPPED: the browser tests of the console and the tutorial. Install Chromium, or set CHROMIUM to its path." >&2
 else
   CHROMIUM=$CHROMIUM npm run --silent test:browser
+  PATH=$JAVA_HOME/bin:$PATH CHROMIUM=$CHROMIUM npm run --silent test:tutorial
 fi
