@@ -5,6 +5,9 @@ import java.util.function.Function;
 
 /** Opens and accepts connections between nodes. Each connection has its own socket. */
 public interface Network {
+    /** Returns this node's cluster version, which its connections exchange with their peers. */
+    ClusterVersion getClusterVersion();
+
     /** Accepts connections for {@code protocol}; {@code acceptor} creates the handler of each. */
     <Q, R> void listen(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor);
 

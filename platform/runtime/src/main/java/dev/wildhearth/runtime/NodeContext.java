@@ -23,4 +23,12 @@ public record NodeContext(
             Metrics metrics) {
         this(nodeId, loop, network, topology, disk, random, metrics, new SlowNodes());
     }
+
+    /**
+     * Returns the highest cluster version whose additions this node may send or store. It only rises, and is at least the
+     * version of everything that the node has received. Any thread may call it.
+     */
+    public int getClusterVersion() {
+        return network.getClusterVersion().getActiveVersion();
+    }
 }

@@ -21,15 +21,35 @@ public final class ByteReader {
     }
 
     public long readLong() {
+        if (offset < limit && buffer[offset] >= 0) {
+            return buffer[offset++];
+        }
+        return readMultiByteVarint();
+    }
+
+    /** Refuses a leading zero, so that the marker of an unknown extension is never read as a value. */
+    private long readMultiByteVarint() {
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE && offset < limit; shift += 7) {
-            byte next = buffer[offset++];
+        int index = offset;
+        for (int shift = 0; shift < Long.SIZE && index < limit; shift += 7) {
+            byte next = buffer[index++];
             value |= (next & 0x7FL) << shift;
-            if (next >= 0) {
+            if (next > 0) {
+                offset = index;
                 return value;
             }
+            if (next == 0) {
+                break;
+            }
         }
-        throw new DecodingException("truncated or overlong varint: offset=" + offset);
+        throw new DecodingException("truncated or overlong varint: offset=" + index);
+    }
+
+    /** Skips the marker with {@code code} if it is next, and returns whether it was. */
+    boolean skipMarker(int code) {
+        boolean isPresent = limit - offset >= 2 && buffer[offset + 1] == 0 && buffer[offset] == (byte) (code | 0x80);
+        offset += isPresent ? 2 : 0;
+        return isPresent;
     }
 
     public int readInt() {

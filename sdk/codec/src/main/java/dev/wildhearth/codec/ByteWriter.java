@@ -81,6 +81,13 @@ public final class ByteWriter {
         writeLong(value ? 1 : 0);
     }
 
+    /** Writes a two-byte varint with a leading zero, which no value has. {@code code} is below 128. */
+    void writeMarker(int code) {
+        ensureCapacity(2);
+        buffer[size++] = (byte) (code | 0x80);
+        buffer[size++] = 0;
+    }
+
     public void writeBytes(byte[] value) {
         writeInt(value.length);
         if (isGathering && value.length >= MIN_REFERENCED_BYTES) {

@@ -2,10 +2,12 @@ package dev.wildhearth.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,8 +17,8 @@ import java.util.Optional;
  *
  * <p>Supported: {@code int}, {@code long}, {@code boolean}, {@code String}, {@code byte[]}, {@code long[]}, enums (by
  * ordinal), {@code List}, {@code Optional}, records (components in order, without field tags) and sealed interfaces of
- * records that have a {@link Tag}. Types must not be recursive, which bounds the nesting of any input. Changing a
- * record's components changes the format, so the enclosing file or protocol needs a new version.
+ * records that have a {@link Tag}. Types must not be recursive, which bounds the nesting of any input. A released format
+ * changes only by additions that are marked with {@link Since}.
  */
 public final class Codecs {
     private static final Map<Class<?>, Codec<?>> SCALAR_CODECS = Map.of(
@@ -29,19 +31,11 @@ public final class Codecs {
     private static final ClassValue<Codec<?>> CODECS = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
-            if (type.isAnnotationPresent(EncodedBy.class)) {
-                return createCustomCodec(type.getAnnotation(EncodedBy.class).value());
-            }
-            if (type.isEnum()) {
-                return createEnumCodec(List.of(type.getEnumConstants()));
-            }
-            if (type.isRecord()) {
-                return RecordCodec.create(type);
-            }
-            if (type.isSealed()) {
-                return new UnionCodec(type);
-            }
-            return requireNonNull(SCALAR_CODECS.get(type), () -> "no codec for type=" + type);
+            Codec<?> codec = createCodec(type);
+            int requiredVersion = getTypeVersion(type);
+            return requiredVersion == VersionGate.BASE_VERSION
+                    ? codec
+                    : new GatedCodec<>(codec, requiredVersion, type.getSimpleName());
         }
     };
 
@@ -50,6 +44,51 @@ public final class Codecs {
     @SuppressWarnings("unchecked")
     public static <T> Codec<T> derive(Class<T> type) {
         return (Codec<T>) CODECS.get(type);
+    }
+
+    /** Returns the cluster version from which a component or an enum constant may be encoded. */
+    public static int getRequiredVersion(AnnotatedElement element) {
+        Since since = element.getAnnotation(Since.class);
+        return since == null ? VersionGate.BASE_VERSION : since.value();
+    }
+
+    /** Returns the cluster version from which {@code type} may be encoded, which its interfaces may raise. */
+    public static int getTypeVersion(Class<?> type) {
+        return Arrays.stream(type.getInterfaces())
+                .mapToInt(Codecs::getTypeVersion)
+                .reduce(getRequiredVersion(type), Math::max);
+    }
+
+    /** Returns how many of the components or constants of {@code type}, which have {@code versions}, are no additions. */
+    static int countBaseElements(Class<?> type, List<Integer> versions) {
+        if (!versions.equals(versions.stream().sorted().toList())) {
+            throw new IllegalArgumentException(
+                    "additions must be last, in the order of their versions: type=%s versions=%s"
+                            .formatted(type.getName(), versions));
+        }
+        return Collections.frequency(versions, VersionGate.BASE_VERSION);
+    }
+
+    private static Codec<?> createCodec(Class<?> type) {
+        if (type.isAnnotationPresent(EncodedBy.class)) {
+            return createCustomCodec(type.getAnnotation(EncodedBy.class).value());
+        }
+        if (type.isEnum()) {
+            return EnumCodec.create(type);
+        }
+        if (type.isRecord()) {
+            List<Integer> versions = Arrays.stream(type.getRecordComponents())
+                    .map(Codecs::getRequiredVersion)
+                    .toList();
+            int baseCount = countBaseElements(type, versions);
+            return baseCount == versions.size()
+                    ? RecordCodec.create(type, baseCount)
+                    : ExtendedRecordCodec.create(type, baseCount);
+        }
+        if (type.isSealed()) {
+            return new UnionCodec(type);
+        }
+        return requireNonNull(SCALAR_CODECS.get(type), () -> "no codec for type=" + type);
     }
 
     private static Codec<?> createCustomCodec(Class<? extends Codec<?>> codecType) {
@@ -101,12 +140,6 @@ public final class Codecs {
                     optional.ifPresent(value -> valueCodec.write(writer, value));
                 },
                 reader -> reader.readBoolean() ? Optional.of(valueCodec.read(reader)) : Optional.empty());
-    }
-
-    private static <T> Codec<T> createEnumCodec(List<T> constants) {
-        return Codec.of(
-                (writer, constant) -> writer.writeInt(constants.indexOf(constant)),
-                reader -> constants.get(reader.readIndex(constants.size())));
     }
 
     private static void writeLongs(ByteWriter writer, long[] values) {

@@ -18,10 +18,12 @@ record RecordCodec(Class<?> type, MethodHandle writeHandle, MethodHandle readHan
     private static final Map<Class<?>, String> PRIMITIVE_METHOD_SUFFIXES =
             Map.of(int.class, "Int", long.class, "Long", boolean.class, "Boolean");
 
-    static RecordCodec create(Class<?> type) {
+    /** Encodes the first {@code componentCount} components. Decoding gives the others their default values. */
+    static RecordCodec create(Class<?> type, int componentCount) {
         try {
             var lookup = MethodHandles.privateLookupIn(type, LOOKUP);
-            return new RecordCodec(type, composeWriter(lookup, type), composeReader(lookup, type));
+            return new RecordCodec(
+                    type, composeWriter(lookup, type, componentCount), composeReader(lookup, type, componentCount));
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("record is not accessible: type=" + type, e);
         }
@@ -49,10 +51,10 @@ record RecordCodec(Class<?> type, MethodHandle writeHandle, MethodHandle readHan
         }
     }
 
-    private static MethodHandle composeWriter(MethodHandles.Lookup lookup, Class<?> type)
+    private static MethodHandle composeWriter(MethodHandles.Lookup lookup, Class<?> type, int componentCount)
             throws ReflectiveOperationException {
         MethodHandle writer = MethodHandles.empty(methodType(void.class, ByteWriter.class, type));
-        for (RecordComponent component : type.getRecordComponents()) {
+        for (RecordComponent component : Arrays.copyOf(type.getRecordComponents(), componentCount)) {
             var accessor = lookup.unreflect(component.getAccessor());
             writer = MethodHandles.foldArguments(
                     MethodHandles.filterArguments(findWriter(component), 1, accessor), writer);
@@ -60,7 +62,7 @@ record RecordCodec(Class<?> type, MethodHandle writeHandle, MethodHandle readHan
         return writer.asType(methodType(void.class, ByteWriter.class, Object.class));
     }
 
-    private static MethodHandle composeReader(MethodHandles.Lookup lookup, Class<?> type)
+    private static MethodHandle composeReader(MethodHandles.Lookup lookup, Class<?> type, int componentCount)
             throws ReflectiveOperationException {
         RecordComponent[] components = type.getRecordComponents();
         Class<?>[] parameterTypes =
@@ -69,7 +71,10 @@ record RecordCodec(Class<?> type, MethodHandle writeHandle, MethodHandle readHan
         MethodHandle reader = MethodHandles.dropArguments(constructor, components.length, ByteReader.class);
         // The outermost fold runs first, so folding from the last component reads them in order.
         for (int index = components.length - 1; index >= 0; index--) {
-            reader = MethodHandles.foldArguments(reader, index, findReader(components[index]));
+            reader = index < componentCount
+                    ? MethodHandles.foldArguments(reader, index, findReader(components[index]))
+                    : MethodHandles.insertArguments(
+                            reader, index, ExtendedRecordCodec.getDefaultValue(components[index]));
         }
         return reader.asType(methodType(Object.class, ByteReader.class));
     }

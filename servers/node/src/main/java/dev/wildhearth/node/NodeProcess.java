@@ -1,5 +1,6 @@
 package dev.wildhearth.node;
 
+import dev.wildhearth.codec.VersionGate;
 import dev.wildhearth.launcher.ClassArchive;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
@@ -62,6 +63,7 @@ public final class NodeProcess {
                 node.id().role() == Role.GATEWAY ? settings.gateway().readInterval() : Duration.ZERO,
                 reloadCheck::validateVersion,
                 failureHandler);
+        VersionGate.setProcessPolicy(runtime.getContext().network().getClusterVersion());
         runtime.getFileMonitor().addWarningSource(reloadCheck::getWarnings);
         HeapCheck.addWarningSource(directory, runtime.getFileMonitor(), nodeId);
         runtime.getFileMonitor().addWarningSource(OpenFileLimit.readLimit()::listWarnings);

@@ -3,6 +3,7 @@ package dev.wildhearth.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.codec.Codec;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Idempotent;
@@ -23,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedConnection<S, M> implements Connection<S> {
     /** A message, or the end of the stream if {@code bytes} is null. */
-    private record Packet(long firstByteNanos, long arrivalNanos, byte @Nullable [] bytes) {}
+    private record Packet(
+            long firstByteNanos,
+            long arrivalNanos,
+            byte @Nullable [] bytes,
+            ClusterVersion.@Nullable Announcement announcement) {}
 
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
@@ -202,7 +207,8 @@ final class SimulatedConnection<S, M> implements Connection<S> {
             inboundPackets.add(new Packet(
                     firstByteNanos,
                     firstByteNanos + network.getUplink(peer).transmitBytes(bytes == null ? 0 : bytes.length, sendNanos),
-                    bytes));
+                    bytes,
+                    remote == null ? null : remote.process.getClusterVersion().getAnnouncement()));
             scheduleDelivery();
         }
     }
@@ -212,10 +218,11 @@ final class SimulatedConnection<S, M> implements Connection<S> {
         if (inboundPackets.isEmpty() || network.isBlocked(peer, process.getNodeId())) {
             return;
         }
-        byte[] bytes = inboundPackets.remove().bytes();
+        Packet packet = inboundPackets.remove();
+        byte[] bytes = packet.bytes();
         // A packet that has already arrived precedes the tasks that this one's handler submits.
         scheduleDelivery();
-        if (bytes == null) {
+        if (bytes == null || !process.acceptAnnouncement(peer, requireNonNull(packet.announcement()))) {
             reportClose();
             return;
         }

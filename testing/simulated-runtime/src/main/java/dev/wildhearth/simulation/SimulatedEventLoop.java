@@ -1,5 +1,6 @@
 package dev.wildhearth.simulation;
 
+import dev.wildhearth.codec.VersionGate;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
 import java.time.Duration;
@@ -31,6 +32,7 @@ final class SimulatedEventLoop implements EventLoop {
     private final SimulatedNode node;
     private final SimulatedCpu cpu;
     private final RandomGenerator random;
+    private final VersionGate.Policy gatePolicy;
 
     /** While it has events, a call of {@link #runWaitingEvent} is scheduled. */
     private final Queue<WaitingEvent> waitingEvents = new PriorityQueue<>(
@@ -42,11 +44,12 @@ final class SimulatedEventLoop implements EventLoop {
     private boolean isPaused;
     private boolean isTerminated;
 
-    SimulatedEventLoop(Scheduler scheduler, SimulatedNode node, RandomGenerator random) {
+    SimulatedEventLoop(Scheduler scheduler, SimulatedNode node, RandomGenerator random, VersionGate.Policy gatePolicy) {
         this.scheduler = scheduler;
         this.node = node;
         cpu = node.getCpu();
         this.random = random;
+        this.gatePolicy = gatePolicy;
     }
 
     @Override
@@ -156,10 +159,13 @@ final class SimulatedEventLoop implements EventLoop {
             deferredEvents.add(new DeferredEvent(source, task));
             return;
         }
+        VersionGate.setThreadPolicy(gatePolicy);
         try {
             cpu.runCallback(task);
         } catch (RuntimeException e) {
             node.handleFailure(e);
+        } finally {
+            VersionGate.setThreadPolicy(null);
         }
     }
 

@@ -2,8 +2,12 @@ package dev.wildhearth.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.codec.VersionGate;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
+import dev.wildhearth.runtime.Role;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,7 @@ public final class SimulatedNode {
     private final SimulatedDisk disk;
     private final SimulatedMetrics metrics = new SimulatedMetrics();
     private @Nullable SimulatedProcess process;
+    private Release release = Release.CURRENT;
     private long pauseCount;
     private @Nullable NodeContext context;
     private boolean hasPower = true;
@@ -36,11 +41,23 @@ public final class SimulatedNode {
         if (process != null) {
             throw new IllegalStateException("node is already running: nodeId=" + nodeId);
         }
+        ClusterVersion clusterVersion = nodeId.role() == Role.ADMIN
+                ? ClusterVersion.createForTool(release)
+                : ClusterVersion.loadFromDisk(release, disk);
+        VersionGate.Policy gatePolicy = (requiredVersion, feature) -> {
+            clusterVersion.requireVersion(requiredVersion, feature);
+            simulation.getEncodingListener().accept(nodeId, requiredVersion);
+        };
         hasPower = true;
-        var loop = new SimulatedEventLoop(simulation.getScheduler(), this, random.split());
-        process = new SimulatedProcess(simulation.getNetwork(), nodeId, loop);
+        var loop = new SimulatedEventLoop(simulation.getScheduler(), this, random.split(), gatePolicy);
+        process = new SimulatedProcess(simulation.getNetwork(), nodeId, loop, clusterVersion);
         context = new NodeContext(nodeId, loop, process, simulation.getTopology(), disk, random.split(), metrics);
         return context;
+    }
+
+    /** Selects the release of later processes. They run this build's code, and differ in their range of versions. */
+    public void setRelease(Release newRelease) {
+        release = newRelease;
     }
 
     /** Kills the process, if any. Its callbacks never run, its connections close, and unsynced writes survive. */

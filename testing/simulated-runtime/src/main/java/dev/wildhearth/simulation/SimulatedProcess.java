@@ -1,5 +1,6 @@
 package dev.wildhearth.simulation;
 
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Network;
@@ -19,13 +20,20 @@ final class SimulatedProcess implements Network {
     private final SimulatedNetwork network;
     private final NodeId nodeId;
     private final SimulatedEventLoop loop;
+    private final ClusterVersion clusterVersion;
     private final Map<String, Listener<?, ?>> listenersByProtocol = new HashMap<>();
     private final List<SimulatedConnection<?, ?>> backlog = new ArrayList<>();
 
-    SimulatedProcess(SimulatedNetwork network, NodeId nodeId, SimulatedEventLoop loop) {
+    SimulatedProcess(SimulatedNetwork network, NodeId nodeId, SimulatedEventLoop loop, ClusterVersion clusterVersion) {
         this.network = network;
         this.nodeId = nodeId;
         this.loop = loop;
+        this.clusterVersion = clusterVersion;
+    }
+
+    @Override
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
     }
 
     @Override
@@ -68,7 +76,8 @@ final class SimulatedProcess implements Network {
 
     private void acceptConnection(SimulatedConnection<?, ?> client, Protocol<?, ?> protocol) {
         Listener<?, ?> listener = listenersByProtocol.get(protocol.name());
-        if (listener == null
+        if (!acceptVersion(client.getProcess())
+                || listener == null
                 || listener.protocol().version() != protocol.version()
                 || !listener.protocol()
                         .clientRoles()
@@ -77,6 +86,19 @@ final class SimulatedProcess implements Network {
         } else {
             createServerSide(client, listener);
         }
+    }
+
+    /** Models the announcement that follows a handshake. A side that refuses it answers with its own. */
+    private boolean acceptVersion(SimulatedProcess client) {
+        boolean isAccepted = acceptAnnouncement(client.nodeId, client.clusterVersion.getAnnouncement());
+        if (!isAccepted) {
+            client.loop.scheduleInput(0, () -> client.acceptAnnouncement(nodeId, clusterVersion.getAnnouncement()));
+        }
+        return isAccepted;
+    }
+
+    boolean acceptAnnouncement(NodeId peer, ClusterVersion.Announcement announcement) {
+        return clusterVersion.receiveAnnouncement(peer, announcement).isEmpty();
     }
 
     NodeId getNodeId() {

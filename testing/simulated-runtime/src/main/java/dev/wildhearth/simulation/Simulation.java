@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,6 +24,7 @@ public final class Simulation {
     private final SimulatedTopology topology = new SimulatedTopology();
     private final Map<NodeId, SimulatedNode> nodes = new LinkedHashMap<>();
     private final SimulatedNetwork network;
+    private ObjIntConsumer<NodeId> encodingListener = (_, _) -> {};
 
     public Simulation(long seed) {
         this.seed = seed;
@@ -107,6 +109,15 @@ public final class Simulation {
             }
         }
         return true;
+    }
+
+    /** {@code listener} receives the node and the cluster version of each addition that a node encodes. */
+    public void setEncodingListener(ObjIntConsumer<NodeId> listener) {
+        encodingListener = listener;
+    }
+
+    ObjIntConsumer<NodeId> getEncodingListener() {
+        return encodingListener;
     }
 
     Scheduler getScheduler() {

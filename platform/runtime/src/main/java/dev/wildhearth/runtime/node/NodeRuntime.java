@@ -1,8 +1,11 @@
 package dev.wildhearth.runtime.node;
 
+import dev.wildhearth.codec.VersionGate;
 import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterConfig;
@@ -47,9 +50,9 @@ public final class NodeRuntime implements Closeable {
     private final NodeContext context;
     private @Nullable NettyEventLoop operationsLoop;
 
-    /** Creates a runtime that accepts every version of the cluster file that parses. */
+    /** Creates a tool's runtime, which accepts every cluster file that parses and stores no cluster version. */
     public NodeRuntime(ClusterDirectory directory, NodeId nodeId, Consumer<Throwable> failureHandler) {
-        this(directory, nodeId, Duration.ZERO, _ -> {}, failureHandler);
+        this(directory, nodeId, ClusterVersion.createForTool(Release.CURRENT), Duration.ZERO, _ -> {}, failureHandler);
     }
 
     /**
@@ -65,6 +68,22 @@ public final class NodeRuntime implements Closeable {
             Duration readInterval,
             Consumer<ClusterConfig> configValidator,
             Consumer<Throwable> failureHandler) {
+        this(
+                directory,
+                nodeId,
+                ClusterVersion.loadFromDisk(Release.CURRENT, new FileDisk(directory.getDataDirectory(nodeId))),
+                readInterval,
+                configValidator,
+                failureHandler);
+    }
+
+    NodeRuntime(
+            ClusterDirectory directory,
+            NodeId nodeId,
+            ClusterVersion clusterVersion,
+            Duration readInterval,
+            Consumer<ClusterConfig> configValidator,
+            Consumer<Throwable> failureHandler) {
         this.directory = directory;
         this.failureHandler = failureHandler;
         topology = new FileTopology(directory, fileMonitor, configValidator);
@@ -77,19 +96,21 @@ public final class NodeRuntime implements Closeable {
                 && topology.getConfig()
                         .getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS)
                         .faultInjection();
+        var disk = new FileDisk(directory.getDataDirectory(nodeId), metrics.getDiskWriteCounter());
         NetworkPartition partition = injectsFaults ? new NetworkPartition() : null;
         loop = new NettyEventLoop(nodeId.toString(), readInterval, failureHandler);
         network = new NettyNetwork(
                 loop,
                 topology.getConfig().getWorldInstanceId(),
+                clusterVersion,
                 tlsContexts,
                 topology::findNode,
                 metrics,
                 partition == null ? (_, _) -> {} : partition);
-        var disk = new FileDisk(directory.getDataDirectory(nodeId), metrics.getDiskWriteCounter());
         var random = new SplittableRandom(new SecureRandom().nextLong());
         var realContext = new NodeContext(nodeId, loop, network, topology, disk, random, metrics);
         context = partition == null ? realContext : FaultInjector.decorateContext(realContext, partition);
+        loop.execute(() -> VersionGate.setThreadPolicy(clusterVersion));
         loop.execute(() -> pollFiles(loop.createBlockingExecutor("config", 1)));
     }
 

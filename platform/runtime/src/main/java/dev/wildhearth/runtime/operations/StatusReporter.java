@@ -3,6 +3,7 @@ package dev.wildhearth.runtime.operations;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.disk.ProcessLock;
@@ -11,19 +12,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Collects a node's status from its server and its files, for the operations port and as metrics. */
 public record StatusReporter(NodeContext context, Server server, FileMonitor files, Path restartLockFile) {
     private static final Duration METRICS_PERIOD = Duration.ofSeconds(1);
-    private static final String VERSION =
-            Objects.requireNonNullElse(StatusReporter.class.getPackage().getImplementationVersion(), "development");
 
     /** Must be called on {@code loop}, the server's event loop. */
     public void startPublishingMetrics(EventLoop loop) {
         context.metrics()
-                .getGauge("build_info", "1, with the node's version as a label", "version", VERSION)
+                .getGauge("build_info", "1, with the node's version as a label", "version", Release.CURRENT.name())
                 .set(1);
         publishMetrics();
         loop.scheduleRepeating(METRICS_PERIOD, this::publishMetrics);
@@ -37,9 +35,9 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                         context.nodeId(),
                         server.getState(),
                         server.isLeader(),
-                        server.getProblems(),
+                        listProblems(),
                         listWarnings(),
-                        VERSION,
+                        Release.CURRENT.name(),
                         Collections.min(files.getExpirations().values()),
                         isRestarting,
                         server.countUnverifiedCopies(),
@@ -54,6 +52,12 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                 || !context.topology().getNodes(context.nodeId().role()).contains(context.nodeId());
     }
 
+    private List<String> listProblems() {
+        var problems = new ArrayList<>(context.network().getClusterVersion().listProblems());
+        problems.addAll(server.getProblems());
+        return problems;
+    }
+
     private List<String> listWarnings() {
         var warnings = new ArrayList<>(files.getWarnings());
         warnings.addAll(server.checkWarnings());
@@ -66,7 +70,7 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
     private void publishMetrics() {
         Metrics metrics = context.metrics();
         metrics.getGauge("node_problems", "Reasons for which the node cannot save edits; /status lists them")
-                .set(server.getProblems().size());
+                .set(listProblems().size());
         metrics.getGauge(
                         "node_warnings",
                         "Failed reloads, skipped keys, expiring certificates and slowness; /status lists them")

@@ -1,6 +1,7 @@
 package dev.wildhearth.runtime.transport;
 
 import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.runtime.ClusterVersion;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -12,7 +13,9 @@ enum FrameType {
     MESSAGE(1),
     PING(2),
     /** The reason for which the listening side closes the connection. */
-    REFUSAL(3);
+    REFUSAL(3),
+    /** A {@link ClusterVersion.Announcement}. It precedes each side's first message, and the first after it changes. */
+    VERSION(4);
 
     static final int HEADER_BYTES = Integer.BYTES + 1;
     private static final FrameType[] TYPES = values();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
@@ -39,6 +40,7 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
 
     private final FrameSocket socket;
     private final NodeId peer;
+    private final ClusterVersion clusterVersion;
     private final String protocolName;
     private final Codec<S> sendCodec;
     private final Codec<M> receiveCodec;
@@ -47,17 +49,20 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
     /** Null once this side has closed the connection. */
     private @Nullable ConnectionHandler<M> handler;
 
+    private ClusterVersion.@Nullable Announcement sentAnnouncement;
     private boolean isClosedLocally;
 
     MessageConnection(
             FrameSocket socket,
             NodeId peer,
+            ClusterVersion clusterVersion,
             String protocolName,
             Codec<S> sendCodec,
             Codec<M> receiveCodec,
             Metrics metrics) {
         this.socket = socket;
         this.peer = peer;
+        this.clusterVersion = clusterVersion;
         this.protocolName = protocolName;
         this.sendCodec = sendCodec;
         this.receiveCodec = receiveCodec;
@@ -69,6 +74,16 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
         if (!isClosedLocally) {
             handler = newHandler;
             socket.setListener(this);
+        }
+    }
+
+    /** Sends this node's version, unless the peer has it already. */
+    @SuppressWarnings("ReferenceEquality")
+    void announceVersion() {
+        ClusterVersion.Announcement announcement = clusterVersion.getAnnouncement();
+        if (announcement != sentAnnouncement) {
+            sentAnnouncement = announcement;
+            VersionFrames.sendAnnouncement(socket, announcement);
         }
     }
 
@@ -89,6 +104,7 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
             throw new IllegalArgumentException(
                     "message is too large: protocol=%s sizeBytes=%d".formatted(protocolName, writer.size()));
         }
+        announceVersion();
         sentTraffic.recordMessage(writer.size());
         socket.sendFrame(FrameType.MESSAGE, writer.listSegments(), writer.size());
         writer.clear();
@@ -118,6 +134,8 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
         switch (frame.type()) {
             case MESSAGE -> receiveMessage(frame);
             case REFUSAL -> socket.fail("refused by peer: " + frame.payload().toString(StandardCharsets.UTF_8));
+            case VERSION ->
+                VersionFrames.receiveAnnouncement(frame, peer, clusterVersion).ifPresent(socket::fail);
             case HANDSHAKE, PING -> socket.fail("unexpected frame: type=" + frame.type());
         }
     }

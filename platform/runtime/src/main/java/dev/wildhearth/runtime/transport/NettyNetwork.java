@@ -2,6 +2,7 @@ package dev.wildhearth.runtime.transport;
 
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
@@ -44,6 +45,7 @@ public final class NettyNetwork implements Network {
 
     private final NettyEventLoop loop;
     private final long worldInstanceId;
+    private final ClusterVersion clusterVersion;
     private final TlsContexts tlsContexts;
     private final Supplier<SslContext> clientContexts;
     private final Function<NodeId, Optional<NodeConfig>> nodeLookup;
@@ -57,12 +59,14 @@ public final class NettyNetwork implements Network {
     public NettyNetwork(
             NettyEventLoop loop,
             long worldInstanceId,
+            ClusterVersion clusterVersion,
             TlsContexts tlsContexts,
             Function<NodeId, Optional<NodeConfig>> nodeLookup,
             Metrics metrics,
             Interceptor interceptor) {
         this.loop = loop;
         this.worldInstanceId = worldInstanceId;
+        this.clusterVersion = clusterVersion;
         this.tlsContexts = tlsContexts;
         this.nodeLookup = nodeLookup;
         this.metrics = metrics;
@@ -83,6 +87,11 @@ public final class NettyNetwork implements Network {
     }
 
     @Override
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
+    }
+
+    @Override
     public <Q, R> void listen(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor) {
         if (listenersByProtocol.putIfAbsent(protocol.name(), new Listener<>(protocol, acceptor)) != null) {
             throw new IllegalStateException("protocol already has a listener: protocol=" + protocol.name());
@@ -96,10 +105,17 @@ public final class NettyNetwork implements Network {
         }
         var socket = new FrameSocket(sockets, peer::equals);
         var connection = new MessageConnection<>(
-                socket, peer, protocol.name(), protocol.requestCodec(), protocol.responseCodec(), metrics);
+                socket,
+                peer,
+                clusterVersion,
+                protocol.name(),
+                protocol.requestCodec(),
+                protocol.responseCodec(),
+                metrics);
         connection.startReceiving(handler);
         byte[] handshake = Handshake.CODEC.encode(Handshake.of(protocol, worldInstanceId));
         socket.sendFrame(FrameType.HANDSHAKE, handshake, handshake.length);
+        connection.announceVersion();
         resolveAddress(
                 peer,
                 address -> openChannel(socket, address),
@@ -208,12 +224,31 @@ public final class NettyNetwork implements Network {
             refuseConnection(socket, "malformed handshake: " + e.getMessage());
             return;
         }
-        Listener<?, ?> listener = listenersByProtocol.get(handshake.protocolName());
-        if (handshake.worldInstanceId() != worldInstanceId) {
+        if (handshake.transportVersion() != Handshake.TRANSPORT_VERSION) {
+            refuseConnection(
+                    socket,
+                    "version mismatch; release 0.3.0 and earlier cannot run beside later releases: peer_transport_version=%d transport_version=%d release=%s"
+                            .formatted(
+                                    handshake.transportVersion(),
+                                    Handshake.TRANSPORT_VERSION,
+                                    clusterVersion.getAnnouncement().release().name()));
+        } else if (handshake.worldInstanceId() != worldInstanceId) {
             refuseConnection(
                     socket,
                     "the peer belongs to another world: peer_instance_id=%d instance_id=%d"
                             .formatted(handshake.worldInstanceId(), worldInstanceId));
+        } else {
+            socket.setListener(versionFrame -> receiveVersion(socket, handshake, versionFrame));
+        }
+    }
+
+    private void receiveVersion(FrameSocket socket, Handshake handshake, FrameDecoder.Frame frame) {
+        Optional<String> refusal = VersionFrames.receiveAnnouncement(frame, socket.getPeer(), clusterVersion);
+        Listener<?, ?> listener = listenersByProtocol.get(handshake.protocolName());
+        if (refusal.isPresent()) {
+            // The peer compares the versions too, and reports a problem if its own release is the cause.
+            VersionFrames.sendAnnouncement(socket, clusterVersion.getAnnouncement());
+            refuseConnection(socket, refusal.get());
         } else if (listener == null) {
             refuseConnection(socket, "unknown protocol: protocol=" + handshake.protocolName());
         } else if (!handshake.equals(Handshake.of(listener.protocol(), worldInstanceId))) {
@@ -234,7 +269,13 @@ public final class NettyNetwork implements Network {
     private <Q, R> void acceptConnection(FrameSocket socket, Listener<Q, R> listener) {
         Protocol<Q, R> protocol = listener.protocol();
         var connection = new MessageConnection<>(
-                socket, socket.getPeer(), protocol.name(), protocol.responseCodec(), protocol.requestCodec(), metrics);
+                socket,
+                socket.getPeer(),
+                clusterVersion,
+                protocol.name(),
+                protocol.responseCodec(),
+                protocol.requestCodec(),
+                metrics);
         connection.startReceiving(listener.acceptor().apply(connection));
     }
 

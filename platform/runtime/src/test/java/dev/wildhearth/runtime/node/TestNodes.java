@@ -2,15 +2,19 @@ package dev.wildhearth.runtime.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.HostConfig;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDisk;
 import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.runtime.tls.Credential;
 import java.io.Closeable;
@@ -20,6 +24,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -90,16 +95,31 @@ final class TestNodes implements Closeable {
     }
 
     NodeRuntime startRuntime(NodeId nodeId) {
+        return startRuntime(nodeId, Release.CURRENT);
+    }
+
+    NodeRuntime startRuntime(NodeId nodeId, Release release) {
+        DurableFiles.createDirectories(directory.getDataDirectory(nodeId));
         if (!Files.exists(directory.getCredentialFile(nodeId))) {
             issueCredential(authority, nodeId, nodeId.toString());
         }
-        var runtime = new NodeRuntime(directory, nodeId, failures::add);
+        var runtime = new NodeRuntime(
+                directory,
+                nodeId,
+                ClusterVersion.loadFromDisk(release, new FileDisk(directory.getDataDirectory(nodeId))),
+                Duration.ZERO,
+                _ -> {},
+                failures::add);
         runtimes.add(runtime);
         return runtime;
     }
 
     NodeRuntime startServer() {
-        NodeRuntime runtime = startRuntime(SERVER_ID);
+        return startServer(Release.CURRENT);
+    }
+
+    NodeRuntime startServer(Release release) {
+        NodeRuntime runtime = startRuntime(SERVER_ID, release);
         runtime.submitTask(() -> {
                     runtime.getContext().network().listen(PROTOCOL, this::createEchoHandler);
                     return true;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Network;
@@ -76,6 +77,11 @@ class DelayedLoginTest {
 
     private ServerAssembly createAssembly(NodeContext node, WorldSettings world) {
         Network network = new Network() {
+            @Override
+            public ClusterVersion getClusterVersion() {
+                return node.network().getClusterVersion();
+            }
+
             @Override
             public void probePort(NodeId peer, Consumer<Boolean> onResult) {
                 node.network().probePort(peer, onResult);

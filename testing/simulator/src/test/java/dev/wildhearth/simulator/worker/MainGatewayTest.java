@@ -9,6 +9,7 @@ import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Network;
@@ -124,6 +125,11 @@ class MainGatewayTest {
 
     private Network countRequests(Network network) {
         return new Network() {
+            @Override
+            public ClusterVersion getClusterVersion() {
+                return network.getClusterVersion();
+            }
+
             @Override
             public void probePort(NodeId peer, Consumer<Boolean> onResult) {
                 network.probePort(peer, onResult);

@@ -1,0 +1,159 @@
+package dev.wildhearth.runtime;
+
+import dev.wildhearth.codec.ClusterVersionException;
+import dev.wildhearth.codec.VersionGate;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the cluster version. A node that has <em>prepared</em> version N never starts again with a release
+ * that lacks N. One that has <em>activated</em> N may encode its additions.
+ *
+ * <p>{@code cluster finalize} activates N only after every listed node has prepared it. From there N spreads like a
+ * Lamport clock: each connection announces it ahead of the next message, and the receiver activates it durably before it
+ * decodes that message. So a wiped, rolled-back or added node has N before it holds any data of N, and a node may always
+ * pass on or store what it has received.
+ *
+ * <p>Changes run on the event loop. They block it for one sync of the directory, twice for each version.
+ */
+public final class ClusterVersion implements VersionGate.Policy {
+    /** What a connection tells its peer. Releases that cannot work together exchange it, so it can never be extended. */
+    public record Announcement(Release release, int activeVersion) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterVersion.class);
+
+    private final Release release;
+
+    /** Null in a tool, which stores nothing. */
+    private final @Nullable VersionFiles files;
+
+    private volatile Announcement announcement;
+    private volatile int preparedVersion;
+
+    /** Why this node cannot follow the cluster version that a peer has announced. */
+    private volatile @Nullable String problem;
+
+    private ClusterVersion(Release release, @Nullable VersionFiles files, int preparedVersion, int activeVersion) {
+        this.release = release;
+        this.files = files;
+        this.preparedVersion = preparedVersion;
+        announcement = new Announcement(release, activeVersion);
+    }
+
+    public static ClusterVersion createForTool(Release release) {
+        return new ClusterVersion(release, null, VersionGate.BASE_VERSION, VersionGate.BASE_VERSION);
+    }
+
+    /** Throws {@link ConfigurationException}, and changes nothing, if {@code release} cannot run on {@code disk}. */
+    public static ClusterVersion loadFromDisk(Release release, Disk disk) {
+        var files = new VersionFiles(disk);
+        try {
+            int preparedVersion = files.readPreparedVersion();
+            int activeVersion = files.readActiveVersion();
+            // An empty directory has the base version, and takes the cluster's from its peers.
+            if (preparedVersion > release.maxClusterVersion()
+                    || (activeVersion > VersionGate.BASE_VERSION && !release.supportsVersion(activeVersion))) {
+                throw new ConfigurationException(("this release does not support the data directory's cluster version: "
+                                + "release=%s supported_versions=%s prepared_version=%d cluster_version=%d")
+                        .formatted(release.name(), release.formatRange(), preparedVersion, activeVersion));
+            }
+            if (preparedVersion > VersionGate.BASE_VERSION) {
+                // The previous process may have ended between a file's creation and the sync.
+                disk.syncDirectory();
+            }
+            return new ClusterVersion(release, files, preparedVersion, activeVersion);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the cluster version: " + e, e);
+        }
+    }
+
+    public int getActiveVersion() {
+        return announcement.activeVersion();
+    }
+
+    public int getPreparedVersion() {
+        return preparedVersion;
+    }
+
+    /** Returns the same object until the active version changes. */
+    public Announcement getAnnouncement() {
+        return announcement;
+    }
+
+    public List<String> listProblems() {
+        String currentProblem = problem;
+        return currentProblem == null ? List.of() : List.of(currentProblem);
+    }
+
+    @Override
+    public void requireVersion(int requiredVersion, String feature) {
+        if (requiredVersion > getActiveVersion()) {
+            throw new ClusterVersionException(feature, requiredVersion, getActiveVersion());
+        }
+    }
+
+    /** Durably prepares {@code version}, which the release must support. */
+    public void prepareVersion(int version) throws IOException {
+        if (version > preparedVersion) {
+            requireSupport(version);
+            if (files != null) {
+                files.writePreparedVersion(version);
+            }
+            preparedVersion = version;
+        }
+    }
+
+    /** Durably activates {@code version}. The caller must know that every listed node has prepared it. */
+    public void activateVersion(int version) throws IOException {
+        if (version > getActiveVersion()) {
+            requireSupport(version);
+            if (files != null) {
+                files.writeActiveVersion(version);
+                LOGGER.info("activated: cluster_version={}", version);
+            }
+            preparedVersion = Math.max(preparedVersion, version);
+            announcement = new Announcement(release, version);
+            problem = null;
+        }
+    }
+
+    /** Adopts a higher version of {@code peer}. Returns the reason for which the two cannot exchange messages, if any. */
+    public Optional<String> receiveAnnouncement(NodeId peer, Announcement received) {
+        int version = Math.max(getActiveVersion(), received.activeVersion());
+        Release peerRelease = received.release();
+        if (!release.supportsVersion(version)) {
+            String reason = ("this release does not support the cluster version: "
+                            + "release=%s supported_versions=%s cluster_version=%d peer=%s peer_release=%s")
+                    .formatted(release.name(), release.formatRange(), version, peer, peerRelease.name());
+            problem = reason;
+            return Optional.of(reason);
+        }
+        if (!peerRelease.supportsVersion(version)) {
+            return Optional.of(("the peer's release does not support the cluster version: "
+                            + "peer=%s peer_release=%s peer_supported_versions=%s cluster_version=%d release=%s")
+                    .formatted(peer, peerRelease.name(), peerRelease.formatRange(), version, release.name()));
+        }
+        try {
+            activateVersion(version);
+            return Optional.empty();
+        } catch (IOException e) {
+            String reason = "cannot store the cluster version: cluster_version=%d cause=%s".formatted(version, e);
+            problem = reason;
+            return Optional.of(reason);
+        }
+    }
+
+    private void requireSupport(int version) {
+        if (!release.supportsVersion(version)) {
+            throw new IllegalArgumentException(
+                    "this release does not support the version: release=%s supported_versions=%s version=%d"
+                            .formatted(release.name(), release.formatRange(), version));
+        }
+    }
+}

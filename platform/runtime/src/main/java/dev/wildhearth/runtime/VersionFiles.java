@@ -1,0 +1,51 @@
+package dev.wildhearth.runtime;
+
+import dev.wildhearth.codec.VersionGate;
+import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Stores a node's cluster versions in the names of empty files, which no torn write and no damage to contents can alter.
+ * Files are only added, and the highest version counts. A directory without any has {@link VersionGate#BASE_VERSION}.
+ */
+public record VersionFiles(Disk disk) {
+    private static final Pattern NAME_PATTERN = Pattern.compile("cluster-version-(prepared|active)-(\\d{1,9})");
+
+    public static boolean isVersionFile(String name) {
+        return NAME_PATTERN.matcher(name).matches();
+    }
+
+    /** An active version is prepared too. */
+    public int readPreparedVersion() throws IOException {
+        return Math.max(readVersion("prepared"), readActiveVersion());
+    }
+
+    public int readActiveVersion() throws IOException {
+        return readVersion("active");
+    }
+
+    public void writePreparedVersion(int version) throws IOException {
+        writeVersion("prepared", version);
+    }
+
+    public void writeActiveVersion(int version) throws IOException {
+        writeVersion("active", version);
+    }
+
+    private int readVersion(String kind) throws IOException {
+        return disk.listFiles().stream()
+                .map(NAME_PATTERN::matcher)
+                .filter(Matcher::matches)
+                .filter(matcher -> matcher.group(1).equals(kind))
+                .mapToInt(matcher -> Integer.parseInt(matcher.group(2)))
+                .reduce(VersionGate.BASE_VERSION, Math::max);
+    }
+
+    private void writeVersion(String kind, int version) throws IOException {
+        if (version > VersionGate.BASE_VERSION) {
+            disk.openFile("cluster-version-%s-%d".formatted(kind, version)).close();
+            disk.syncDirectory();
+        }
+    }
+}
