@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.gateway.admission.AdmissionLimit;
+import dev.wildhearth.gateway.admission.HandshakeLimit;
 import dev.wildhearth.gateway.admission.LoginQueue;
 import dev.wildhearth.gateway.admission.RetrySchedule;
 import dev.wildhearth.gateway.message.MessageService;
@@ -79,6 +80,7 @@ public final class Gateway implements Server {
                 settings.maxAdmissionDelay(),
                 load::computeClusterDelayNanos,
                 players::getConnectionCount,
+                () -> placement.getGateways().isRelieving(context.nodeId()),
                 context.metrics());
         var logins = new LoginQueue(context, admissionLimit);
         services = new GatewayServices(
@@ -111,9 +113,14 @@ public final class Gateway implements Server {
         loop.scheduleRepeating(REPORT_PERIOD, () -> {
             if (getState() == State.SERVING) {
                 Congestion congestion = settings.shedLoad() ? flushDelay.getCongestion() : Congestion.NONE;
-                services.mover().reportPlayers(congestion, placement::sendReport);
+                services.mover().reportPlayers(congestion, getHandshakeLimit().hasBacklog(), placement::sendReport);
             }
         });
+    }
+
+    /** The transport must ask the result before each handshake. It may do so on any thread. */
+    public HandshakeLimit getHandshakeLimit() {
+        return services.admissionLimit().getHandshakeLimit();
     }
 
     /** Starts serving {@code connection}, and returns the handler of its frames. A refusal is sent during the call. */

@@ -243,7 +243,11 @@ final class LoginAttempt {
     }
 
     private void redirectToHome(BlockPosition start) throws RefusalException {
-        if (hello.getAcceptsLoginRedirect() && services.directory().isRedirectable(hello)) {
+        // A wave of handshakes here is likely at the target too, whose report of it takes a second to arrive.
+        boolean hasBacklog = services.admissionLimit().getHandshakeLimit().hasBacklog();
+        if (hello.getAcceptsLoginRedirect()
+                && !hasBacklog
+                && services.directory().isRedirectable(hello)) {
             NodeId target =
                     services.mover().redirectLogin(identity.playerId(), start).orElse(null);
             Optional<String> address = Optional.ofNullable(target).flatMap(services.directory()::findAddress);

@@ -247,6 +247,9 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         Hello hello = authentication.firstFrame().frame().getHello();
         sender.applyHello(hello);
         announcer.applyHello(hello);
+        if (admission == null && standby == null && (hello.getResume() || hello.getIsStandby())) {
+            services.admissionLimit().getHandshakeLimit().refundHandshake();
+        }
         try {
             if (admission != null) {
                 admission.handleRepeatedHello(authentication);

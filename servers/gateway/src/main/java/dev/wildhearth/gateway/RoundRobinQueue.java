@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.Function;
 
 /** One FIFO queue per source address, dequeued in round-robin order. Not thread-safe. */
 public final class RoundRobinQueue<T> {
@@ -38,8 +39,17 @@ public final class RoundRobinQueue<T> {
 
     /** Removes the oldest element of the next source. */
     public Optional<T> pollNextElement() {
+        return pollElement(SequencedSet::getFirst);
+    }
+
+    /** Removes the newest element of the next source. */
+    public Optional<T> pollNewestElement() {
+        return pollElement(SequencedSet::getLast);
+    }
+
+    private Optional<T> pollElement(Function<SequencedSet<T>, T> selector) {
         return Optional.ofNullable(elementsBySource.firstEntry()).map(source -> {
-            T element = source.getValue().getFirst();
+            T element = selector.apply(source.getValue());
             elementsBySource.putLast(source.getKey(), source.getValue());
             removeElement(source.getKey(), element);
             return element;

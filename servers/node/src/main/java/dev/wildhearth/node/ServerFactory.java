@@ -92,6 +92,12 @@ record ServerFactory(
                 gateway,
                 address,
                 () -> WebSocketServer.start(
-                        address, sslContexts, context.loop(), settings.gateway(), limits, gateway::acceptPlayer));
+                        address,
+                        sslContexts,
+                        context.loop(),
+                        settings.gateway(),
+                        limits,
+                        gateway.getHandshakeLimit(),
+                        gateway::acceptPlayer));
     }
 }

@@ -93,6 +93,7 @@ class ListeningGatewayTest {
                 context.loop(),
                 SETTINGS.gateway(),
                 SocketLimits.fitDescriptors(1, Integer.MAX_VALUE),
+                gateway.getHandshakeLimit(),
                 gateway::acceptPlayer);
     }
 

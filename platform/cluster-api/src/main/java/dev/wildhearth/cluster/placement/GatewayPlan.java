@@ -28,6 +28,14 @@ public record GatewayPlan(List<Region> regions, List<Crowd> crowds, List<Share> 
         /** It takes logins, which some gateway must serve, but no moves. */
         CONGESTED,
         /** It has its part of all players. */
-        FULL
+        FULL,
+        /** It is full and congested. */
+        OVERLOADED,
+        /** So many sockets wait for their handshakes that a further one would time out. */
+        BACKLOGGED;
+
+        public boolean acceptsLogins() {
+            return this == AVAILABLE || this == CONGESTED;
+        }
     }
 }

@@ -42,6 +42,15 @@ public final class GatewayTable {
         return share == null ? GatewayPlan.Capacity.FULL : share.capacity();
     }
 
+    /** Returns whether {@code gateway} is still filling, and another one is overloaded meanwhile. */
+    public boolean isRelieving(NodeId gateway) {
+        GatewayPlan.Share ownShare = sharesByIndex.get(gateway.index());
+        return (ownShare == null || ownShare.share() < Shares.FULL)
+                && shares.stream()
+                        .anyMatch(share -> share.capacity() == GatewayPlan.Capacity.OVERLOADED
+                                && !share.gateway().equals(gateway));
+    }
+
     /** Returns whether the player must leave {@code gateway}, even if it has no home. */
     public boolean isShed(NodeId gateway, long playerId) {
         GatewayPlan.Share share = sharesByIndex.get(gateway.index());

@@ -48,16 +48,21 @@ public final class PlacementProtocol {
      */
     @Tag(2)
     public record GatewayReport(
-            Congestion congestion, int fixedPlayerCount, int movablePlayerCount, long[] sampledSlots)
+            Congestion congestion,
+            int fixedPlayerCount,
+            int movablePlayerCount,
+            long[] sampledSlots,
+            boolean hasHandshakeBacklog)
             implements Request {
         private static final int MAX_SAMPLE_COUNT = 256;
 
         /** Samples {@code slots}, which has an element for each movable player, and sorts it. */
-        public static GatewayReport create(Congestion congestion, int fixedPlayerCount, int[] slots) {
+        public static GatewayReport create(
+                Congestion congestion, boolean hasHandshakeBacklog, int fixedPlayerCount, int[] slots) {
             Arrays.sort(slots);
             var samples = new long[Math.min(slots.length, MAX_SAMPLE_COUNT)];
             Arrays.setAll(samples, index -> slots[(int) ((index + 0.5) * slots.length / samples.length)]);
-            return new GatewayReport(congestion, fixedPlayerCount, slots.length, samples);
+            return new GatewayReport(congestion, fixedPlayerCount, slots.length, samples, hasHandshakeBacklog);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.wildhearth.gateway.admission;
 import dev.wildhearth.runtime.Metrics;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -38,6 +39,8 @@ public final class AdmissionLimit {
 
     private final long maxDelayNanos;
     private final LongSupplier standingDelayNanos;
+    private final BooleanSupplier isReserved;
+    private final HandshakeLimit handshakes = new HandshakeLimit();
     private final IntSupplier playerCount;
     private final Metrics.Gauge delayGauge;
     private final Metrics.Gauge limitGauge;
@@ -57,9 +60,15 @@ public final class AdmissionLimit {
      *
      * @param standingDelayNanos returns the cluster's {@link dev.wildhearth.runtime.QueueDelay}
      * @param playerCount returns the number of connections whose logins have started
+     * @param isReserved returns whether this gateway's capacity is needed for another gateway's online players
      */
     public AdmissionLimit(
-            Duration maxDelay, LongSupplier standingDelayNanos, IntSupplier playerCount, Metrics metrics) {
+            Duration maxDelay,
+            LongSupplier standingDelayNanos,
+            IntSupplier playerCount,
+            BooleanSupplier isReserved,
+            Metrics metrics) {
+        this.isReserved = isReserved;
         maxDelayNanos = maxDelay.toNanos();
         this.playerCount = playerCount;
         this.standingDelayNanos = standingDelayNanos;
@@ -73,6 +82,10 @@ public final class AdmissionLimit {
     public void recordEditLatency(long playerId, long nanos) {
         latencies.recordLatency(playerId, nanos);
         windowMinNanos = Math.min(windowMinNanos, nanos);
+    }
+
+    public HandshakeLimit getHandshakeLimit() {
+        return handshakes;
     }
 
     int getLimit() {
@@ -95,18 +108,19 @@ public final class AdmissionLimit {
     }
 
     /** Must be called once per {@link #UPDATE_PERIOD}. */
-    void updateLimit(boolean hasWaitingLogins) {
+    void updateLimit(boolean hasWaitingPlayers, boolean hasWaitingViews) {
         // One pause of a second must not stop the logins for many.
         long sampleNanos =
                 Math.min(Math.max(updateMedianDelayNanos(), standingDelayNanos.getAsLong()), 4 * maxDelayNanos);
         delayNanos += (sampleNanos - delayNanos) / (sampleNanos > delayNanos ? RISE_DIVISOR : FALL_DIVISOR);
         double headroom = Math.clamp(2 - 2.0 * delayNanos / Math.max(1, maxDelayNanos), 0, 1);
-        double fraction = headroom * headroom;
+        handshakes.updateRate(hasWaitingPlayers, headroom < 1);
+        double fraction = isReserved.getAsBoolean() ? 0 : headroom * headroom;
         allowance = (int) Math.ceil(fraction
                 * (BASE_ADMISSIONS_PER_UPDATE + (double) playerCount.getAsInt() / PLAYERS_PER_EXTRA_ADMISSION));
         if (fraction < 1) {
             limit = (int) Math.ceil(INITIAL_LIMIT * fraction);
-        } else if (hasWaitingLogins) {
+        } else if (hasWaitingPlayers || hasWaitingViews) {
             limit = Math.min(MAX_LIMIT, limit + LIMIT_INCREASE);
         } else {
             limit = INITIAL_LIMIT;

@@ -283,7 +283,7 @@ public final class LoginQueue {
     }
 
     private void reviewTickets() {
-        limit.updateLimit(waitingPlayers.getSize() > 0 || !waitingViews.isEmpty());
+        limit.updateLimit(waitingPlayers.getSize() > 0, !waitingViews.isEmpty());
         for (SequencedSet<Ticket> tickets : List.of(resumptions, loads)) {
             while (hasExpiredTicket(tickets, STEP_TIMEOUT)) {
                 tickets.getFirst().setStage(Stage.UNCOUNTED);

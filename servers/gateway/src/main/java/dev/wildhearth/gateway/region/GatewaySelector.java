@@ -36,6 +36,12 @@ final class GatewaySelector {
         return isEvacuating() || placement.getGateways().isShed(nodeId, playerId);
     }
 
+    /** Returns whether this gateway has more than its part of all players. */
+    boolean isFull() {
+        GatewayPlan.Capacity capacity = placement.getGateways().getCapacity(nodeId);
+        return capacity == GatewayPlan.Capacity.FULL || capacity == GatewayPlan.Capacity.OVERLOADED;
+    }
+
     boolean isHome(int slot, long playerId) {
         return nodeId.equals(
                 placement.getGateways().findPreferredNode(slot, playerId).orElse(null));
@@ -43,7 +49,7 @@ final class GatewaySelector {
 
     /** Returns the other gateway at which a player in {@code slot} should log in. */
     Optional<NodeId> findLoginTarget(int slot, long playerId) {
-        return findTarget(slot, playerId, capacity -> capacity != GatewayPlan.Capacity.FULL);
+        return findTarget(slot, playerId, GatewayPlan.Capacity::acceptsLogins);
     }
 
     /** Returns the other gateway to which a connected player in {@code slot} should move. */

@@ -41,6 +41,10 @@ public final class PlayerMover {
 
     // Moves between regions, per review. The stores serve a view for each, so the gateways share a total.
     private static final double MOVED_FRACTION = 0.005;
+
+    /** Of the misplaced players of a gateway that has more than its part, as after another gateway's restart. */
+    private static final double FULL_MOVED_FRACTION = 0.1;
+
     private static final int MIN_MOVE_COUNT = 10;
     private static final int MAX_CLUSTER_MOVE_COUNT = 500;
 
@@ -111,7 +115,9 @@ public final class PlayerMover {
 
     /** Tells the planner where the players are. */
     public void reportPlayers(
-            PlacementProtocol.Congestion congestion, Consumer<PlacementProtocol.GatewayReport> onReport) {
+            PlacementProtocol.Congestion congestion,
+            boolean hasHandshakeBacklog,
+            Consumer<PlacementProtocol.GatewayReport> onReport) {
         int playerCount = players.size();
         var slots = new IntArrayList(playerCount);
         var misplacedCount = new AtomicInteger();
@@ -126,8 +132,8 @@ public final class PlayerMover {
         };
         Batches.scanItems(context.loop(), players.keySet(), collector, () -> {
             misplacedGauge.set(misplacedCount.get());
-            onReport.accept(
-                    PlacementProtocol.GatewayReport.create(congestion, playerCount - slots.size(), slots.toIntArray()));
+            onReport.accept(PlacementProtocol.GatewayReport.create(
+                    congestion, hasHandshakeBacklog, playerCount - slots.size(), slots.toIntArray()));
         });
     }
 
@@ -172,7 +178,9 @@ public final class PlayerMover {
         shedLeavingPlayers(leavingPlayers, nowNanos - lastReviewNanos);
         lastReviewNanos = nowNanos;
         int gatewayCount = Math.max(1, context.topology().getNodes(Role.GATEWAY).size());
-        int moveCount = Math.min((int) (MOVED_FRACTION * players.size()), MAX_CLUSTER_MOVE_COUNT / gatewayCount);
+        double dueCount = Math.max(
+                MOVED_FRACTION * players.size(), selector.isFull() ? FULL_MOVED_FRACTION * misplacedPlayers.size() : 0);
+        int moveCount = Math.min((int) dueCount, MAX_CLUSTER_MOVE_COUNT / gatewayCount);
         scheduleMoves(misplacedPlayers, Math.max(MIN_MOVE_COUNT, moveCount));
     }
 

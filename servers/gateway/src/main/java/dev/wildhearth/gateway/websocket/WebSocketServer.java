@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
+import dev.wildhearth.gateway.admission.HandshakeLimit;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.config.HeapBudget;
@@ -104,6 +105,7 @@ public final class WebSocketServer implements Closeable {
             EventLoop logicLoop,
             GatewaySettings settings,
             SocketLimits limits,
+            HandshakeLimit handshakeLimit,
             Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor) {
         this.settings = settings;
         this.sslContexts = sslContexts;
@@ -122,7 +124,7 @@ public final class WebSocketServer implements Closeable {
                 BackgroundThreads.lowerPriority(NodeThreads.createFactory("player-handshake")),
                 NativeTransport.createIoHandlerFactory());
         handshakeThreads.forEach(thread -> schedulersByThread.put(
-                thread, new HandshakeScheduler(thread, createInitializer(this::initializeChannel))));
+                thread, new HandshakeScheduler(thread, handshakeLimit, createInitializer(this::initializeChannel))));
     }
 
     /**
@@ -137,9 +139,10 @@ public final class WebSocketServer implements Closeable {
             EventLoop logicLoop,
             GatewaySettings settings,
             SocketLimits limits,
+            HandshakeLimit handshakeLimit,
             Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor)
             throws IOException {
-        var server = new WebSocketServer(sslContexts, logicLoop, settings, limits, acceptor);
+        var server = new WebSocketServer(sslContexts, logicLoop, settings, limits, handshakeLimit, acceptor);
         server.bindAddress(address);
         return server;
     }

@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.websocket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.gateway.admission.HandshakeLimit;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
@@ -16,8 +17,9 @@ class HandshakeSchedulerTest {
     private final EmbeddedChannel serverChannel = new EmbeddedChannel();
     private final List<Channel> startedChannels = new ArrayList<>();
     private final List<Channel> failingChannels = new ArrayList<>();
+    private final HandshakeLimit limit = new HandshakeLimit();
     private final HandshakeScheduler scheduler =
-            new HandshakeScheduler(serverChannel.eventLoop(), WebSocketServer.createInitializer(channel -> {
+            new HandshakeScheduler(serverChannel.eventLoop(), limit, WebSocketServer.createInitializer(channel -> {
                 if (failingChannels.contains(channel)) {
                     throw new IllegalStateException("injected initializer failure");
                 }
@@ -35,6 +37,19 @@ class HandshakeSchedulerTest {
         assertThat(startedChannels)
                 .containsExactly(proxy.get(0), player.get(0), proxy.get(1), player.get(1), proxy.get(2))
                 .allMatch(channel -> channel.config().isAutoRead());
+    }
+
+    @Test
+    void startsNewestHandshakeFirstWhileThereIsBacklog() {
+        List<Channel> channels = enqueueChannels("proxy", 1000);
+        assertThat(limit.hasBacklog()).isTrue();
+
+        serverChannel.runPendingTasks();
+        assertThat(startedChannels).startsWith(channels.getLast());
+
+        channels.forEach(channel -> channel.close().syncUninterruptibly());
+        drainQueue();
+        assertThat(limit.hasBacklog()).isFalse();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
+import dev.wildhearth.gateway.admission.HandshakeLimit;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.ConnectionHandler;
@@ -409,6 +410,7 @@ class WebSocketServerTest {
                 loop,
                 settings,
                 SocketLimits.fitDescriptors(settings.maxConnections(), Integer.MAX_VALUE),
+                new HandshakeLimit(),
                 this::createEchoHandler);
     }
 

@@ -52,11 +52,7 @@ public final class GatewayPlanner {
                 getPlayerCounts().values().stream().mapToLong(count -> count).sum();
         boolean isBusy = playerCount >= (long) BUSY_GATEWAY_PLAYER_COUNT * reports.size();
         shares.recordState(
-                gateway,
-                CrowdPlanner.computeLoad(report, crowds),
-                report.congestion(),
-                isBusy ? 0 : Shares.FULL,
-                nowNanos);
+                gateway, CrowdPlanner.computeLoad(report, crowds), report, isBusy ? 0 : Shares.FULL, nowNanos);
     }
 
     public Map<NodeId, Integer> getPlayerCounts() {

@@ -2,6 +2,7 @@ package dev.wildhearth.lock.planner;
 
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
+import dev.wildhearth.cluster.placement.PlacementProtocol.GatewayReport;
 import dev.wildhearth.cluster.placement.Shares;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
@@ -34,6 +35,9 @@ final class GatewayShares {
     private static final double FULL_LOAD_FACTOR = 1.04;
     private static final int FULL_LOAD_MARGIN = 25;
 
+    /** A congested gateway takes moves up to this fraction of the load of a full one that is congested too. */
+    private static final double SHARED_CONGESTION_LOAD_FACTOR = 2.0 / 3;
+
     // A login wave lasts this long after the total load has last grown by the factor.
     private static final long LOGIN_WAVE_NANOS = Duration.ofSeconds(5).toNanos();
     private static final double LOGIN_WAVE_FACTOR = 1.1;
@@ -45,6 +49,7 @@ final class GatewayShares {
         boolean isShedding;
         boolean isOverloaded;
         boolean isCongestionReceding;
+        boolean hasHandshakeBacklog;
         int load;
         long nextRaiseNanos;
         long lastHealthyNanos;
@@ -71,11 +76,12 @@ final class GatewayShares {
     }
 
     /** Records that {@code gatewayId} is serving. If it is new, it gets {@code initialShare}. */
-    void recordState(NodeId gatewayId, int load, Congestion congestion, int initialShare, long nowNanos) {
+    void recordState(NodeId gatewayId, int load, GatewayReport report, int initialShare, long nowNanos) {
         Gateway gateway = gateways.computeIfAbsent(gatewayId, _ -> new Gateway(initialShare, false, nowNanos));
         gateway.load = load;
-        gateway.isOverloaded = congestion != Congestion.NONE;
-        gateway.isCongestionReceding = congestion == Congestion.RECEDING;
+        gateway.isOverloaded = report.congestion() != Congestion.NONE;
+        gateway.isCongestionReceding = report.congestion() == Congestion.RECEDING;
+        gateway.hasHandshakeBacklog = report.hasHandshakeBacklog();
         if (!gateway.isOverloaded) {
             gateway.lastHealthyNanos = nowNanos;
         }
@@ -114,9 +120,14 @@ final class GatewayShares {
         });
         double fullLoad = Math.max(
                 FULL_LOAD_FACTOR * computeMeanLoad() + FULL_LOAD_MARGIN, isLoginWave ? MIN_FULL_LOAD_IN_LOGIN_WAVE : 0);
+        int maxCongestedLoad = gateways.values().stream()
+                .filter(gateway -> gateway.isOverloaded && gateway.load > fullLoad)
+                .mapToInt(gateway -> gateway.load)
+                .max()
+                .orElse(0);
         var shares = new ArrayList<GatewayPlan.Share>();
         gateways.forEach((gatewayId, gateway) -> shares.add(new GatewayPlan.Share(
-                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, fullLoad))));
+                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, fullLoad, maxCongestedLoad))));
         return shares;
     }
 
@@ -137,11 +148,16 @@ final class GatewayShares {
                 / Math.max(1, gateways.keySet().stream().filter(isSlow.negate()).count());
     }
 
-    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double fullLoad) {
+    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double fullLoad, int maxCongestedLoad) {
         if (gateway.load > fullLoad) {
-            return GatewayPlan.Capacity.FULL;
+            return gateway.isOverloaded ? GatewayPlan.Capacity.OVERLOADED : GatewayPlan.Capacity.FULL;
         }
-        return gateway.isOverloaded ? GatewayPlan.Capacity.CONGESTED : GatewayPlan.Capacity.AVAILABLE;
+        if (gateway.hasHandshakeBacklog) {
+            return GatewayPlan.Capacity.BACKLOGGED;
+        }
+        return gateway.isOverloaded && gateway.load >= SHARED_CONGESTION_LOAD_FACTOR * maxCongestedLoad
+                ? GatewayPlan.Capacity.CONGESTED
+                : GatewayPlan.Capacity.AVAILABLE;
     }
 
     private static void lowerShare(Gateway gateway, long nowNanos) {

@@ -40,6 +40,7 @@ class GatewayPlannerTest {
     private final List<NodeId> listedGateways = new ArrayList<>();
     private final Set<NodeId> slowGateways = new HashSet<>();
     private final Set<NodeId> overloadedGateways = new HashSet<>();
+    private final Set<NodeId> backloggedGateways = new HashSet<>();
     private final Set<NodeId> stoppedGateways = new HashSet<>();
     private final List<Integer> playerSlots = new ArrayList<>();
     private final List<NodeId> playerGateways = new ArrayList<>();
@@ -209,6 +210,38 @@ class GatewayPlannerTest {
     }
 
     @Test
+    void sendsNobodyToGatewayWithHandshakeBacklog() {
+        startBusyCluster();
+        NodeId gateway = listedGateways.getFirst();
+        Collections.replaceAll(playerGateways, gateway, listedGateways.getLast());
+        backloggedGateways.add(gateway);
+
+        runSeconds(5);
+
+        assertThat(new GatewayTable(plan, workers).getCapacity(gateway).acceptsLogins())
+                .isFalse();
+        assertThat(countPlayers(gateway)).isZero();
+    }
+
+    @Test
+    void refillsRestartedGatewayThatSharesCongestionOfFullOne() {
+        startCluster(2, 3);
+        addPlayers(5000, () -> random.nextInt(SLOT_COUNT));
+        runSeconds(60);
+        NodeId restarted = listedGateways.getFirst();
+        planner.removeGateway(restarted);
+        Collections.fill(playerGateways, listedGateways.getLast());
+        overloadedGateways.addAll(listedGateways);
+
+        runSeconds(10);
+        assertThat(new GatewayTable(plan, workers).isRelieving(restarted)).isTrue();
+        runSeconds(40);
+
+        assertThat(countPlayers(restarted)).isGreaterThan(1900);
+        assertThat(new GatewayTable(plan, workers).isRelieving(restarted)).isFalse();
+    }
+
+    @Test
     void waitsLongerAfterEachRecurringOverload() {
         startCluster(4, 12);
         NodeId gateway = listedGateways.getFirst();
@@ -272,7 +305,10 @@ class GatewayPlannerTest {
             slotsByGateway.forEach((gateway, slots) -> planner.recordReport(
                     gateway,
                     PlacementProtocol.GatewayReport.create(
-                            overloadedGateways.contains(gateway) ? congestion : Congestion.NONE, 0, slots.toIntArray()),
+                            overloadedGateways.contains(gateway) ? congestion : Congestion.NONE,
+                            backloggedGateways.contains(gateway),
+                            0,
+                            slots.toIntArray()),
                     nowNanos));
             for (int planIndex = 0; planIndex < 4; planIndex++) {
                 nowNanos += PlacementPlanner.PLAN_INTERVAL.toNanos();
