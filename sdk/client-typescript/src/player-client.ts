@@ -69,8 +69,8 @@ const PACING_INTERVAL_MILLIS = 20;
 const MAX_CONTAINERS_PER_FRAME = 32;
 const MAX_POSE_STATE_BYTES = 32;
 const MAX_SILENT_TICKS = 5;
-/** Replaces `MAX_SILENT_TICKS` from a login's timeout until the next welcome. */
-const MAX_SLOW_LOGIN_TICKS = 10;
+/** TCP, TLS and WebSocket take three round trips, and a browser reports only the last. */
+const MAX_HANDSHAKE_TICKS = 10;
 /** Three times the longest interval between a gateway's reports of the queue position. */
 const MAX_SILENT_QUEUE_TICKS = 15;
 /** The waiting players of a failed gateway return in their order, at 333 a second, behind those who resume. */
@@ -125,7 +125,7 @@ export class PlayerClient {
   private wasLoginRedirected = false;
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
-  private maxSilentTicks = MAX_SILENT_TICKS;
+  private isHandshaking = false;
   /** Set after the loss of a waiting connection, whose gateway keeps its position for 10 minutes. */
   private keepsGateway = false;
   /** Lowered after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
@@ -258,6 +258,7 @@ export class PlayerClient {
   private openConnection(token: string, address?: string): void {
     clearTimeout(this.reconnectTimer);
     this.silentTickCount = 0;
+    this.isHandshaking = true;
     const handler = this.createHandler(token);
     this.connection = this.keepsGateway
       ? this.gateways.connectToLast(handler)
@@ -312,6 +313,7 @@ export class PlayerClient {
 
   private sendHello(token: string): void {
     this.silentTickCount = 0;
+    this.isHandshaking = false;
     const resume = this.playerId !== undefined;
     // An abandoned first Hello may still arrive, and must not be mistaken for this client's current login.
     if (!resume) this.clientId++;
@@ -441,7 +443,6 @@ export class PlayerClient {
     this.view.setWorldSide(welcome.worldSideChunks);
     this.currentPosition &&= this.view.clampPosition(this.currentPosition);
     this.edits.mapOrigins((origin) => this.view.clampPosition(origin));
-    this.maxSilentTicks = MAX_SILENT_TICKS;
     this.state = "connected";
     this.playerId = welcome.playerId;
     this.backoffMillis = MIN_BACKOFF_MILLIS;
@@ -490,9 +491,9 @@ export class PlayerClient {
   }
 
   private runTick(): void {
-    const maxSilentTicks = this.queuePosition ? MAX_SILENT_QUEUE_TICKS : this.maxSilentTicks;
+    const maxOpenTicks = this.queuePosition ? MAX_SILENT_QUEUE_TICKS : MAX_SILENT_TICKS;
+    const maxSilentTicks = this.isHandshaking ? MAX_HANDSHAKE_TICKS : maxOpenTicks;
     if (this.connection && ++this.silentTickCount > maxSilentTicks) {
-      if (this.state === "connecting") this.maxSilentTicks = MAX_SLOW_LOGIN_TICKS;
       this.maxFrameBytes = SLOW_LINK_FRAME_BYTES;
       this.recoverFromLoss();
     }

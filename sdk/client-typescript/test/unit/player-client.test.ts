@@ -122,6 +122,7 @@ test("resumes with its pending edit after its token has expired", async (context
 test("abandons a login that gets frames but no welcome", async (context) => {
   const gateway = new FakeGateway(context);
   await gateway.advanceSeconds(1);
+  gateway.handler?.onOpen();
 
   for (let index = 0; index < 8; index++) {
     if (gateway.handler) gateway.sendFrame({ stampUnixMillis: 1n });

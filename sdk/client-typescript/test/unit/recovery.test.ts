@@ -45,13 +45,12 @@ test("logs in once if every token request outlasts the retry interval", async (c
 
 test("logs in over a link with a round trip of more than 2 s", async (context) => {
   const gateway = new FakeGateway(context);
-  while (gateway.attemptIndexes.length < 2) await gateway.advanceSeconds(1);
 
   await gateway.advanceSeconds(8);
   gateway.handler?.onOpen();
   await gateway.advanceSeconds(4);
 
-  assert.deepEqual([gateway.attemptIndexes.length, gateway.handler !== undefined], [2, true]);
+  assert.deepEqual([gateway.attemptIndexes.length, gateway.handler !== undefined], [1, true]);
 });
 
 test("follows no redirect after a callback has closed it", async (context) => {
