@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Finds the restore point of a time in one series. Any clock may have been wrong, so the log leader's clock must have shown
@@ -54,6 +56,9 @@ final class TimeSearch {
     private final long millis;
     private final List<Segment> segments = new ArrayList<>();
 
+    /** The leaders' clocks that agreed with the host's clock at the end of any change file. */
+    private final Set<Long> confirmedClockIds = new HashSet<>();
+
     /** Reads the header of every change file. */
     TimeSearch(BackupSeries series, Instant time) throws IOException {
         this.series = series;
@@ -63,7 +68,10 @@ final class TimeSearch {
             if (segments.isEmpty()
                     || segments.getLast().end().position() < base.getManifest().getPosition()) {
                 var collector = new IntervalCollector(base.getManifest());
-                BackupSeries.ChainEnd end = series.visitChain(base, Long.MAX_VALUE, collector::addFile);
+                BackupSeries.ChainEnd end = series.visitChain(base, Long.MAX_VALUE, file -> {
+                    collector.addFile(file);
+                    file.header().origin().confirmedClockId().ifPresent(confirmedClockIds::add);
+                });
                 segments.add(new Segment(collector.listIntervals(), end));
             }
         }
@@ -144,7 +152,7 @@ final class TimeSearch {
         if (isBeforeSegment || isAfterSegment) {
             return Optional.empty();
         }
-        Optional<String> conflict = window.findClockConflict();
+        Optional<String> conflict = window.findClockConflict(confirmedClockIds);
         if (conflict.isPresent()) {
             throw createConflict(
                     conflict.get(),

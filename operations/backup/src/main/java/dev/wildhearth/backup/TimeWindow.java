@@ -45,6 +45,9 @@ final class TimeWindow {
     /** Whether the log has lost the arrival time of the last included batch, or of the first excluded one. */
     private boolean isArrivalMissing;
 
+    /** The leaders' clocks at the arrivals of those two batches, which alone decide the position. */
+    private final Set<Long> boundaryClockIds = new HashSet<>();
+
     private long maxBatchMillis;
 
     /** Reads all records of {@code intervals}. */
@@ -79,8 +82,8 @@ final class TimeWindow {
         return firstExcludedPosition.isPresent();
     }
 
-    /** Returns why {@link #getPosition} may be wrong. */
-    Optional<String> findClockConflict() {
+    /** Returns why {@link #getPosition} may be wrong. The host has confirmed {@code seriesClockIds}, in any change file. */
+    Optional<String> findClockConflict(Set<Long> seriesClockIds) {
         if (intervals.stream().anyMatch(Interval::hasWrongClock)) {
             return Optional.of("the commit log's clock has stepped");
         }
@@ -92,6 +95,11 @@ final class TimeWindow {
         }
         if (isArrivalMissing) {
             return Optional.of("the commit log had no arrival time of a batch next to it");
+        }
+        // A leader can start with a wrong clock that the workers share, so they count only if the host's clock is
+        // wrong.
+        if ((getStart().isConfirmed() || getEnd().isConfirmed()) && !seriesClockIds.containsAll(boundaryClockIds)) {
+            return Optional.of("the backup host has never confirmed the clock of the commit log's leader of that time");
         }
         boolean isStartConfirmed =
                 lastIncludedPosition.isPresent() || getStart().isConfirmed();
@@ -153,12 +161,12 @@ final class TimeWindow {
                     .map(Map.Entry::getValue)
                     .filter(ArrivalTime::isKnown);
             if (arrival.isPresent()) {
-                addBatch(position, selectMillis(interval, position, workerMillis, arrival.get()), false);
+                addBatch(position, selectMillis(interval, position, workerMillis, arrival.get()), arrival, false);
             } else {
                 recordConflictIf(
                         !interval.spansTime(workerMillis) || workerMillis < maxBatchMillis - TOLERANCE_MILLIS,
                         position);
-                addBatch(position, workerMillis, arrivalTimes.isPresent());
+                addBatch(position, workerMillis, arrival, arrivalTimes.isPresent());
             }
         });
     }
@@ -187,14 +195,17 @@ final class TimeWindow {
     }
 
     /** Requires ascending positions. */
-    private void addBatch(long position, long millis, boolean lacksArrival) {
+    private void addBatch(long position, long millis, Optional<ArrivalTime> arrival, boolean lacksArrival) {
         maxBatchMillis = Math.max(maxBatchMillis, millis);
         if (maxBatchMillis <= requestedMillis) {
             lastIncludedPosition = OptionalLong.of(position);
             isArrivalMissing = lacksArrival;
+            boundaryClockIds.clear();
+            arrival.map(ArrivalTime::clockId).ifPresent(boundaryClockIds::add);
         } else if (firstExcludedPosition.isEmpty()) {
             firstExcludedPosition = OptionalLong.of(position);
             isArrivalMissing |= lacksArrival;
+            arrival.map(ArrivalTime::clockId).ifPresent(boundaryClockIds::add);
         }
     }
 

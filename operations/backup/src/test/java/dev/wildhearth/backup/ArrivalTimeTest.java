@@ -78,6 +78,38 @@ class ArrivalTimeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {-15, 15})
+    void refusesOnlyTimesNextToLeaderThatStartedWithWorkersWrongClock(int offsetSeconds) throws Exception {
+        world.advanceTime(IDLE_TIME);
+        world.startsWithLogClockOffset = true;
+        world.logClockOffset = Duration.ofSeconds(offsetSeconds);
+        world.setWorkerClockOffset(world.logClockOffset);
+        world.appendBatches(10);
+        world.logClockOffset = Duration.ZERO;
+        world.setWorkerClockOffset(Duration.ZERO);
+        finishSeries();
+
+        for (int position = 2; position <= 12; position++) {
+            assertRefuses(getTimeAfter(position), "backup host");
+        }
+        assertThat(findPosition(getTimeAfter(1))).isEqualTo(1);
+        assertThat(findPosition(getTimeAfter(13))).isEqualTo(13);
+    }
+
+    @Test
+    void restoresEveryPositionAroundChangeOfLeader() throws Exception {
+        updateSeries();
+        world.appendBatches(3);
+        world.startsWithLogClockOffset = true;
+        world.logClockOffset = Duration.ofMillis(1);
+        finishSeries();
+
+        for (int position = 1; position < world.fetchPosition(); position++) {
+            assertThat(findPosition(getTimeAfter(position))).isEqualTo(position);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesTimeAtWhichLeaderAndOneOfTwoWorkersWereAhead(boolean startsWithOffset) throws Exception {
         world.advanceTime(IDLE_TIME);
