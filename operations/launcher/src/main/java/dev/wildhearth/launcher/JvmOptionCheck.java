@@ -24,10 +24,7 @@ public final class JvmOptionCheck {
         var commandLine =
                 NodeCommandLine.createForNode(directory, directory.loadConfig(), new NodeLocator(directory), nodeId);
         JvmSettings settings = commandLine.settings();
-        List<String> command = NodeCommandLine.createServerPrefix(settings.cpuList());
-        command.add("-Xmx" + commandLine.computeHeapMib(nodeId) + "m");
-        command.addAll(NodeCommandLine.getCollectorOptions(settings.collector()));
-        command = JvmFlags.removeUnknownFlags(command);
+        List<String> command = JvmFlags.removeUnknownFlags(commandLine.createBuiltInCommand(nodeId));
         settings.listOptions(nodeId).stream()
                 .filter(EXCLUSIVE_OPTION.asMatchPredicate().negate())
                 .forEach(command::add);

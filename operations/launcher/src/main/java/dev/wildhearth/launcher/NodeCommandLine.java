@@ -76,7 +76,8 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                 directory, config.getSettings(JvmSettings.SECTION, JvmSettings.DEFAULTS), machineNodes);
     }
 
-    List<String> createCommand(NodeId nodeId) {
+    /** Returns the JVM with its built-in options, except the class archive's. */
+    List<String> createBuiltInCommand(NodeId nodeId) {
         List<String> command = createServerPrefix(settings.cpuList());
         long heapMib = computeHeapMib(nodeId);
         command.add("-Xmx" + heapMib + "m");
@@ -112,6 +113,12 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         if (settings.collector() == JvmSettings.Collector.SHENANDOAH) {
             command.addAll(createResidentSizeOptions(heapMib, overrides));
         }
+        return command;
+    }
+
+    List<String> createCommand(NodeId nodeId) {
+        List<String> command = createBuiltInCommand(nodeId);
+        List<String> overrides = settings.listOptions(nodeId);
         if (overrides.stream().noneMatch(option -> option.matches("-(Xshare|XX:AOT|XX:SharedArchiveFile).*"))) {
             command.addAll(ClassArchive.prepareOptions(directory, settings, nodeId));
         }

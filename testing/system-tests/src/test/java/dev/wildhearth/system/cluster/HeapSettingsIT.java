@@ -58,9 +58,13 @@ class HeapSettingsIT {
             ClusterConfig original = directory.loadConfig();
             long expectedPid = cluster.getCluster().findPid(STORE_ID).orElseThrow();
 
+            ClusterConfig shenandoah = original.withField("jvm.collector", "shenandoah");
             for (ClusterConfig config : List.of(
                     original.withField("jvm.options.chunkstore", "[-XX:+UseMistypedFlag]"),
                     original.withField("jvm.options.chunkstore", "[-Xms900g]"),
+                    // These two contradict only the built-in options of this collector.
+                    shenandoah.withField("jvm.options.chunkstore", "[-XX:MaxHeapSize=100m]"),
+                    shenandoah.withField("jvm.options.chunkstore", "[-XX:ParallelGCThreads=1]"),
                     original.withField("jvm.cpu_list", "4000-4003"))) {
                 directory.saveConfig(config);
                 CommandResult result = cluster.runCommand("cluster restart --id chunkstore-0");
