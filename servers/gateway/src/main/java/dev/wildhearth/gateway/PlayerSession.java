@@ -248,7 +248,7 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         sender.applyHello(hello);
         announcer.applyHello(hello);
         if (admission == null && standby == null && (hello.getResume() || hello.getIsStandby())) {
-            services.admissionLimit().getHandshakeLimit().refundHandshake();
+            services.admissionLimit().getHandshakeLimit().recordResumption();
         }
         try {
             if (admission != null) {

@@ -56,8 +56,8 @@ class LoginWaveTest {
     }
 
     @Test
-    void doesNotLimitHandshakesOfPlayersWhoResume() {
-        List<TestClient> resumingClients = createClients(2000, 1500);
+    void doesNotLimitBacklogWithManyPlayersWhoResume() {
+        List<TestClient> resumingClients = createClients(2000, 750);
         resumingClients.forEach(client -> client.logIn(1).closeConnection());
         startCrowd();
         baseLatency = Duration.ofMillis(100);
@@ -65,7 +65,10 @@ class LoginWaveTest {
         TestClient waitingClient = createClients(1, 1).getFirst().startLogin(0);
         fixture.waitUntil(() -> waitingClient.received.getQueuePosition() > 0);
 
-        enqueueClients(resumingClients);
+        List<TestClient> newClients = createClients(3000, resumingClients.size());
+        for (int index = 0; index < newClients.size(); index++) {
+            enqueueClients(List.of(resumingClients.get(index), newClients.get(index)));
+        }
         fixture.runMillis(1100);
 
         assertThat(queuedClients).isEmpty();

@@ -31,8 +31,14 @@ public record GatewayPlan(List<Region> regions, List<Crowd> crowds, List<Share> 
         FULL,
         /** It is full and congested. */
         OVERLOADED,
-        /** So many sockets wait for their handshakes that a further one would time out. */
-        BACKLOGGED;
+        /** It takes moves, which fail without harm, but no logins, because a further handshake may time out. */
+        BACKLOGGED,
+        /** It is both congested and backlogged. */
+        CLOSED;
+
+        public boolean acceptsMoves() {
+            return this == AVAILABLE || this == BACKLOGGED;
+        }
 
         public boolean acceptsLogins() {
             return this == AVAILABLE || this == CONGESTED;

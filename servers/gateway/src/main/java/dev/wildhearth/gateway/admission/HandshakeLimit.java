@@ -4,8 +4,7 @@ import java.time.Duration;
 
 /**
  * Limits the rate of TLS handshakes while new players wait in the login queue. Further new players then gain only a
- * position from a handshake, which takes a millisecond of CPU time from those who are online. Thread priorities cannot
- * do this, because Linux applies them only within a process's scheduling group. Thread-safe.
+ * position from a handshake, which takes a millisecond of CPU time from those who are online. Thread-safe.
  */
 public final class HandshakeLimit {
     /** Above the 333 a second at which the waiting players of a failed gateway return. */
@@ -19,6 +18,9 @@ public final class HandshakeLimit {
 
     private static final double DECREASE_FACTOR = 0.8;
     private static final int MAX_PERMIT_COUNT = 32;
+
+    /** Those who resume share the backlog with new players, so the limit is lifted while they are a quarter of it. */
+    private static final int PERMITS_PER_RESUMPTION = 4;
 
     /** With this many queued sockets, a further client waits for most of a second. */
     private static final int MIN_BACKLOG_COUNT = 256;
@@ -44,9 +46,9 @@ public final class HandshakeLimit {
         return true;
     }
 
-    /** Returns the permit of a handshake whose client resumes or moves here, so that the limit does not slow those. */
-    public synchronized void refundHandshake() {
-        permitCount++;
+    /** Records that a handshake's client resumes or moves here, so that the limit does not slow such clients. */
+    public synchronized void recordResumption() {
+        permitCount += PERMITS_PER_RESUMPTION;
     }
 
     /** Adds {@code change} to the number of sockets that wait for their handshakes. */
@@ -54,7 +56,7 @@ public final class HandshakeLimit {
         queuedCount += change;
     }
 
-    /** Returns whether so many sockets wait for their handshakes that no player should be redirected here. */
+    /** Returns whether so many sockets wait for their handshakes that no login should be redirected here. */
     public synchronized boolean hasBacklog() {
         return queuedCount >= MIN_BACKLOG_COUNT;
     }

@@ -54,7 +54,7 @@ final class GatewaySelector {
 
     /** Returns the other gateway to which a connected player in {@code slot} should move. */
     Optional<NodeId> findMoveTarget(int slot, long playerId) {
-        return findTarget(slot, playerId, capacity -> capacity == GatewayPlan.Capacity.AVAILABLE);
+        return findTarget(slot, playerId, GatewayPlan.Capacity::acceptsMoves);
     }
 
     /** A player whose home does not take it stays, if it may. */

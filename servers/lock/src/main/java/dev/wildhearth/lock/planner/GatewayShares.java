@@ -152,12 +152,10 @@ final class GatewayShares {
         if (gateway.load > fullLoad) {
             return gateway.isOverloaded ? GatewayPlan.Capacity.OVERLOADED : GatewayPlan.Capacity.FULL;
         }
-        if (gateway.hasHandshakeBacklog) {
-            return GatewayPlan.Capacity.BACKLOGGED;
+        if (gateway.isOverloaded && gateway.load >= SHARED_CONGESTION_LOAD_FACTOR * maxCongestedLoad) {
+            return gateway.hasHandshakeBacklog ? GatewayPlan.Capacity.CLOSED : GatewayPlan.Capacity.CONGESTED;
         }
-        return gateway.isOverloaded && gateway.load >= SHARED_CONGESTION_LOAD_FACTOR * maxCongestedLoad
-                ? GatewayPlan.Capacity.CONGESTED
-                : GatewayPlan.Capacity.AVAILABLE;
+        return gateway.hasHandshakeBacklog ? GatewayPlan.Capacity.BACKLOGGED : GatewayPlan.Capacity.AVAILABLE;
     }
 
     private static void lowerShare(Gateway gateway, long nowNanos) {

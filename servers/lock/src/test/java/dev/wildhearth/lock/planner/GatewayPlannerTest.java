@@ -210,7 +210,7 @@ class GatewayPlannerTest {
     }
 
     @Test
-    void sendsNobodyToGatewayWithHandshakeBacklog() {
+    void sendsMovesButNoLoginsToGatewayWithHandshakeBacklog() {
         startBusyCluster();
         NodeId gateway = listedGateways.getFirst();
         Collections.replaceAll(playerGateways, gateway, listedGateways.getLast());
@@ -220,7 +220,7 @@ class GatewayPlannerTest {
 
         assertThat(new GatewayTable(plan, workers).getCapacity(gateway).acceptsLogins())
                 .isFalse();
-        assertThat(countPlayers(gateway)).isZero();
+        assertThat(countPlayers(gateway)).isPositive();
     }
 
     @Test
@@ -323,7 +323,7 @@ class GatewayPlannerTest {
         for (int index = 0; index < playerSlots.size(); index++) {
             NodeId current = playerGateways.get(index);
             NodeId target = table.findPreferredNode(playerSlots.get(index), index)
-                    .filter(home -> table.getCapacity(home) == GatewayPlan.Capacity.AVAILABLE)
+                    .filter(home -> table.getCapacity(home).acceptsMoves())
                     .orElse(current);
             if (target.equals(current) && slowGateways.contains(current)) {
                 target = table.findSubstitute(playerSlots.get(index), index, _ -> true)
