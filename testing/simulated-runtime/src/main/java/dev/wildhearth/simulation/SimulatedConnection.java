@@ -202,8 +202,9 @@ final class SimulatedConnection<S, M> implements Connection<S> {
             isInputEnded = bytes == null;
             long sendNanos =
                     remote == null ? network.getNowNanos() : remote.getCpu().getNowNanos();
-            long firstByteNanos =
-                    sendNanos + network.drawDelayNanos() + network.getIngressDelayNanos(process.getNodeId());
+            long firstByteNanos = sendNanos
+                    + network.drawDelayNanos(getPeer(), process.getNodeId())
+                    + network.getIngressDelayNanos(process.getNodeId());
             inboundPackets.add(new Packet(
                     firstByteNanos,
                     firstByteNanos + network.getUplink(peer).transmitBytes(bytes == null ? 0 : bytes.length, sendNanos),

@@ -2,6 +2,7 @@ package dev.wildhearth.simulation;
 
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.transport.TransportLimits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,11 +29,13 @@ public final class SimulatedNetwork {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Map<NodeId, SimulatedNode> nodes;
+    private final SimulatedTopology topology;
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Link> rejectedLinks = new HashSet<>();
     private final List<SimulatedConnection<?, ?>> connections = new ArrayList<>();
     private final Map<NodeId, Long> ingressDelayNanos = new HashMap<>();
     private final Map<NodeId, Uplink> uplinks = new HashMap<>();
+    private long zoneDelayNanos;
     private long minDelayNanos = 100_000;
     private long maxDelayNanos = 1_000_000;
     private double delaySpikeProbability;
@@ -41,10 +44,12 @@ public final class SimulatedNetwork {
     private double duplicationProbability;
     private long deliveredMessageCount;
 
-    SimulatedNetwork(Scheduler scheduler, RandomGenerator random, Map<NodeId, SimulatedNode> nodes) {
+    SimulatedNetwork(
+            Scheduler scheduler, RandomGenerator random, Map<NodeId, SimulatedNode> nodes, SimulatedTopology topology) {
         this.scheduler = scheduler;
         this.random = random;
         this.nodes = nodes;
+        this.topology = topology;
         checkKeepalives();
     }
 
@@ -52,6 +57,11 @@ public final class SimulatedNetwork {
     public void setDelay(Duration minDelay, Duration maxDelay) {
         minDelayNanos = minDelay.toNanos();
         maxDelayNanos = maxDelay.toNanos();
+    }
+
+    /** Adds half of {@code roundTrip} to every message between servers of different zones. */
+    public void setZoneRoundTrip(Duration roundTrip) {
+        zoneDelayNanos = roundTrip.toNanos() / 2;
     }
 
     /** Adds {@code delay} to every message that {@code destination} receives, like a standing queue on its machine. */
@@ -140,7 +150,8 @@ public final class SimulatedNetwork {
         registerConnection(client);
         long deadlineNanos = getNowNanos() + CONNECT_TIMEOUT_NANOS;
         scheduler.schedule(
-                drawDelayNanos() + drawDelayNanos(), () -> attemptHandshake(client, protocol, deadlineNanos));
+                drawRoundTripNanos(client.getProcess().getNodeId(), client.getPeer()),
+                () -> attemptHandshake(client, protocol, deadlineNanos));
     }
 
     void abortConnections(SimulatedProcess process, boolean notifiesPeers) {
@@ -179,9 +190,21 @@ public final class SimulatedNetwork {
         return scheduler.getNowNanos();
     }
 
-    long drawDelayNanos() {
+    long drawRoundTripNanos(NodeId source, NodeId destination) {
+        return drawDelayNanos(source, destination) + drawDelayNanos(destination, source);
+    }
+
+    long drawDelayNanos(NodeId source, NodeId destination) {
         long spikeNanos = drawEvent(delaySpikeProbability) ? random.nextLong(maxDelaySpikeNanos + 1) : 0;
-        return spikeNanos + random.nextLong(minDelayNanos, maxDelayNanos + 1);
+        return spikeNanos + random.nextLong(minDelayNanos, maxDelayNanos + 1) + getZoneDelayNanos(source, destination);
+    }
+
+    private long getZoneDelayNanos(NodeId source, NodeId destination) {
+        boolean isDelayed = zoneDelayNanos > 0
+                && source.role() != Role.ADMIN
+                && destination.role() != Role.ADMIN
+                && !topology.getZone(source).equals(topology.getZone(destination));
+        return isDelayed ? zoneDelayNanos : 0;
     }
 
     long getIngressDelayNanos(NodeId destination) {

@@ -56,7 +56,7 @@ final class SimulatedProcess implements Network {
     @Override
     public void probePort(NodeId peer, Consumer<Boolean> onResult) {
         boolean isRefused = network.isRefused(nodeId, peer);
-        loop.scheduleInput(network.drawDelayNanos() + network.drawDelayNanos(), () -> onResult.accept(isRefused));
+        loop.scheduleInput(network.drawRoundTripNanos(getNodeId(), peer), () -> onResult.accept(isRefused));
     }
 
     /** Queues {@code client} until the process runs, as the kernel's listen backlog does. */

@@ -29,7 +29,7 @@ public final class Simulation {
     public Simulation(long seed) {
         this.seed = seed;
         random = new SplittableRandom(seed);
-        network = new SimulatedNetwork(scheduler, random.split(), nodes);
+        network = new SimulatedNetwork(scheduler, random.split(), nodes, topology);
     }
 
     /** Adds a stopped node in the zone {@code zone-N}, where N is its index modulo 3. */

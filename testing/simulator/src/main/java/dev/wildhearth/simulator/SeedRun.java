@@ -57,6 +57,8 @@ public final class SeedRun {
     /** At 100, even a cluster without players saturates its leaders. */
     private static final List<Integer> CPU_SLOWDOWNS = List.of(1, 10, 30, 100);
 
+    private static final List<Integer> ZONE_ROUND_TRIP_MILLIS = List.of(0, 0, 10, 30);
+
     private final Simulation simulation;
     private final SimulatedCluster cluster;
 
@@ -92,6 +94,7 @@ public final class SeedRun {
     private void runPhases(RunEvidence evidence) {
         Choices choices = cluster.getChoices();
         simulation.getNetwork().setDelay(Duration.ofNanos(50_000), choices.drawDuration(1, 10));
+        simulation.getNetwork().setZoneRoundTrip(drawZoneRoundTrip());
         Optional<Integer> cpuSlowdown = drawCpuSlowdown();
         cpuSlowdown.ifPresent(_ -> setCpuSlowdown(1));
         cluster.startNodes();
@@ -114,6 +117,15 @@ public final class SeedRun {
         checkCopies(faults.hasDamagedRows());
         checkAuditRetention();
         requireNoViolations(evidence.verifyRun(), faults.getUndecidableInvariants());
+    }
+
+    private Duration drawZoneRoundTrip() {
+        // A separate source leaves the seeds without a delay independent of this draw.
+        int millis = new Choices(
+                        new SplittableRandom(simulation.getSeed()).split().split())
+                .drawElement(ZONE_ROUND_TRIP_MILLIS);
+        cluster.getTrace().addCount("seeds_with_zone_round_trip_ms." + millis, 1);
+        return Duration.ofMillis(millis);
     }
 
     /** Returns how much slower the CPUs are during the faults, or nothing if work takes no time in this seed. */
