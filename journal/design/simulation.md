@@ -70,3 +70,12 @@ player's record, and no fault kind aims at that.
 Seed 140000119 at b2ab2d0e fails `convergence`: a viewer lacks a chunk. A comparison finds a store's wrong copies during the second before the final sample, and gateways
 then unload and resend the affected chunks, as documented. With only the sampling time changed, the seed passes at 11.67 s and from 11.90 s on, and fails between 11.77 and 11.87 s.
 So the view was right, and the sample came too early. The check is unchanged. A replacement that is as strict would start its second only once no comparison is pending.
+
+## Distant and lost zones
+
+Half of the seeds have a round trip of 10 or 30 ms between zones. Of the first 600, one failed: with 30 ms, random routing and edits that run on the tick, one player's backlog
+drained at about 4 edits a second, and had not ended after 60 s. No invariant broke. Random routing exists to move leases on every edit, so those seeds now have at most 10 ms.
+
+`ZoneLossTest` first replaced the nodes one by one, as the runbook then said. Six of 60 seeds did not finish: the zone had two stores, and the removal of one waits until
+no partition lacks a copy, which took the other's replacement timeout of 5 minutes. That wait is safe, so the runbook changed instead. With all lost stores removed together, 100 seeds pass.
+The loss is a test of its own, because together with the seeds' disk faults it would exceed the fault model.

@@ -4,6 +4,7 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.checker.CheckResult;
 import dev.wildhearth.checker.Invariant;
 import dev.wildhearth.cluster.store.ComparisonProgress;
+import dev.wildhearth.gateway.routing.RoutingMode;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.CpuCosts;
@@ -124,6 +125,10 @@ public final class SeedRun {
         int millis = new Choices(
                         new SplittableRandom(simulation.getSeed()).split().split())
                 .drawElement(ZONE_ROUND_TRIP_MILLIS);
+        if (cluster.getSettings().gateway().routing() == RoutingMode.RANDOM) {
+            // Nearly every edit then moves leases, so at 30 ms the town saves fewer edits than its players send.
+            millis = Math.min(millis, 10);
+        }
         cluster.getTrace().addCount("seeds_with_zone_round_trip_ms." + millis, 1);
         return Duration.ofMillis(millis);
     }
