@@ -54,6 +54,10 @@ The first detector accepted any worker's answer. In a zone partition the gateway
 the slowest edit took the whole 6 s of the fault. The second version disconnected all players when the lock quorum was
 lost, because stalled workers had meanwhile stopped answering pings. Only a real run showed that; it now has a test.
 
+The third version trusted a worker's answer while the connection to the lock leader was open, which lasts 1.6 s into a partition. Only then did its 2 s begin (hang-27).
+It now needs a message of the leader from after the stall. In `ZoneOutageTest`'s first 12 seeds, the slowest edit fell from 3.1-3.7 s to 2.0-2.2 s in the six that the
+change affects, and the worst is 2.4 s. The 6 s that hang-27 reported were under the standard load on real processes, which this does not measure.
+
 On separate machines a 4 s partition had delayed edits for 7.2 s. TCP's backoff can explain that: on loopback, with a socket
 filter that dropped packets for 4 s, data arrived 2.9 s after the filter was removed, and 0.7 s with `TCP_RTO_MAX_MS`
 at 1 s. Nodes now set that option where Linux has it. Injected partitions hold bytes above TCP, and cannot show this.

@@ -218,6 +218,11 @@ final class LogCluster {
         }
 
         @Override
+        public long getLeaderMessageCount() {
+            return 0;
+        }
+
+        @Override
         public boolean isConnected() {
             return true;
         }

@@ -15,6 +15,7 @@ import java.util.Optional;
 
 /** Assigns columns of areas to the live workers in turn. */
 final class FakePlacement implements GatewayPlacementView {
+    private long leaderMessageCount;
     final List<Congestion> congestionReports = new ArrayList<>();
 
     private final List<NodeId> liveWorkers;
@@ -64,6 +65,11 @@ final class FakePlacement implements GatewayPlacementView {
     @Override
     public boolean isHot(AreaId areaId) {
         return false;
+    }
+
+    @Override
+    public long getLeaderMessageCount() {
+        return isConnected() ? ++leaderMessageCount : leaderMessageCount;
     }
 
     @Override

@@ -110,6 +110,11 @@ final class LocalCluster implements LockSession, CommitStream, ResourceReader, P
     }
 
     @Override
+    public long getLeaderMessageCount() {
+        return 0;
+    }
+
+    @Override
     public boolean isConnected() {
         return true;
     }

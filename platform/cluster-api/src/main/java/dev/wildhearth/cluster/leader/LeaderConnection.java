@@ -56,6 +56,7 @@ public final class LeaderConnection<Q, R> {
     private EventLoop.Timer checkTimer;
     private @Nullable ReplicaLink leaderLink;
     private long epoch;
+    private long leaderMessageCount;
 
     /** {@code onEpochStarted} must resend all unanswered requests. */
     public LeaderConnection(
@@ -94,6 +95,11 @@ public final class LeaderConnection<Q, R> {
 
     public long getEpoch() {
         return epoch;
+    }
+
+    /** Counts the messages of leaders, heartbeats included. */
+    public long getLeaderMessageCount() {
+        return leaderMessageCount;
     }
 
     public Optional<NodeId> findLeader() {
@@ -159,6 +165,9 @@ public final class LeaderConnection<Q, R> {
                 clearLeadership();
             } else if (equals(leaderLink)) {
                 onLeaderMessage.accept(message);
+            }
+            if (equals(leaderLink)) {
+                leaderMessageCount++;
             }
         }
 

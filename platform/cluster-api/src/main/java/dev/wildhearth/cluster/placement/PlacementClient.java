@@ -50,6 +50,11 @@ public final class PlacementClient implements GatewayPlacementView {
     }
 
     @Override
+    public long getLeaderMessageCount() {
+        return connection.getLeaderMessageCount();
+    }
+
+    @Override
     public boolean isConnected() {
         return connection.findLeader().isPresent();
     }

@@ -21,6 +21,9 @@ public interface PlacementView {
     /** Returns whether this view receives updates from a lock leader. */
     boolean isConnected();
 
+    /** Rises with each message of a lock leader, which sends at least two a second. {@link #isConnected} notices a partition later. */
+    long getLeaderMessageCount();
+
     /** Returns true only if {@code sessionId} has ended for good. This is committed state, never a guess. */
     boolean hasSessionEnded(SessionId sessionId);
 

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that this gateway is cut off from the cluster, alone or together with a minority of the nodes. A partition
  * closes no connection, so once requests wait and none completes, every live worker is pinged. The gateway is connected
- * if most workers answer, or if one answers and the lock leader is reachable.
+ * if most workers answer, or if one answers and the lock leader has sent a message since the requests stalled.
  */
 final class IsolationDetector {
     private static final Logger LOG = LoggerFactory.getLogger(IsolationDetector.class);
@@ -31,6 +31,8 @@ final class IsolationDetector {
 
     /** Consecutive checks without evidence that the gateway is connected. */
     private int silentCheckCount;
+
+    private long leaderMessageCountAtSilence;
 
     /** Until then, logins wait for a cluster that may be starting. */
     private boolean hasHadWorkers;
@@ -49,7 +51,7 @@ final class IsolationDetector {
     void recordWorkerMessage(NodeId workerId) {
         if (silentCheckCount > 0) {
             answeringWorkers.add(workerId);
-            if (placement.isConnected() || haveMostWorkersAnswered()) {
+            if (placement.getLeaderMessageCount() > leaderMessageCountAtSilence || haveMostWorkersAnswered()) {
                 resetSilence();
             }
         }
@@ -65,6 +67,9 @@ final class IsolationDetector {
     void checkSilence(boolean hasWaitingRequests) {
         List<NodeId> workers = placement.getLiveWorkers();
         hasHadWorkers |= !workers.isEmpty();
+        if (silentCheckCount == 0) {
+            leaderMessageCountAtSilence = placement.getLeaderMessageCount();
+        }
         boolean isEveryWorkerDown = workers.isEmpty() && (placement.isConnected() || !hasHadWorkers);
         if (isEveryWorkerDown || (!hasWaitingRequests && silentCheckCount < PING_DELAY_CHECKS)) {
             resetSilence();
