@@ -7,7 +7,8 @@ import java.time.Duration;
  * Settings of one consensus group. No safety property depends on them.
  *
  * @param electionTimeout how long a follower waits for a silent leader; a closed connection ends the wait early
- * @param batchInterval the shortest time between two batches of commands; an idle leader appends at once
+ * @param batchInterval the shortest time between two batches of commands; twice that while the previous one is
+ *     uncommitted. An idle leader appends at once.
  * @param snapshotLogBytes a snapshot is taken after about this many bytes of log entries, or a twelfth of the heap
  * @param snapshotEntryCount a snapshot is taken after about this many log entries
  * @param segmentBytes the size at which a write-ahead log segment is closed
@@ -19,7 +20,7 @@ public record ConsensusSettings(
         int snapshotEntryCount,
         int segmentBytes) {
     public static final ConsensusSettings DEFAULTS =
-            new ConsensusSettings(Duration.ofMillis(240), Duration.ofMillis(2), 64 << 20, 50_000, 16 << 20);
+            new ConsensusSettings(Duration.ofMillis(240), Duration.ofNanos(1_500_000), 64 << 20, 50_000, 16 << 20);
 
     public ConsensusSettings {
         Ranges.requireRange("election_timeout", electionTimeout, Duration.ofMillis(60), Duration.ofMinutes(1));

@@ -4,22 +4,47 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Coalesces requests to run an action, such as sending a batch. An idle pacer adds no delay; a busy one runs the action
- * once per {@code minInterval}, so batches grow with load while the message rate stays constant.
+ * Coalesces requests to run an action, such as sending a batch. All senders use this one rule:
+ *
+ * <ul>
+ *   <li>An idle pacer adds no delay. A busy one runs once per interval, so batches grow with the load while the message
+ *       rate stays constant.
+ *   <li>While the previous batch is {@linkplain #awaitAnswer unanswered}, the next one waits for the answer, for up to
+ *       a second interval. A slow receiver thus gets fewer batches, and the sender wakes up once for answer and batch.
+ *   <li>An {@linkplain #requestUrgentRun urgent} request does not wait, within a budget of one extra run per interval.
+ * </ul>
+ *
+ * See journal/design/pacing.md.
  */
 public final class Pacer {
+    /** The extra runs that the budget of urgent requests can accumulate. */
+    private static final int URGENT_BURST_COUNT = 4;
+
     private final EventLoop loop;
     private final Runnable action;
     private String name = "";
-    private long minIntervalNanos;
+    private long nextIntervalNanos;
+
+    /** The interval that began with the last run, or 0 before the first. */
+    private long intervalNanos;
+
     private long lastRunNanos;
-    private long nextRunNanos;
-    private boolean isScheduled;
+
+    /** The time at which the budget of urgent requests is full again. */
+    private long budgetRefillNanos;
+
+    private boolean isAwaitingAnswer;
+    private boolean isRequested;
+    private boolean isUrgent;
+
+    /** Present while a requested run waits for {@link #timerDueNanos}. */
     private EventLoop.@Nullable Timer timer;
+
+    private long timerDueNanos;
 
     public Pacer(EventLoop loop, Duration minInterval, Runnable action) {
         this.loop = loop;
-        this.minIntervalNanos = minInterval.toNanos();
+        this.nextIntervalNanos = minInterval.toNanos();
         this.action = action;
     }
 
@@ -31,16 +56,47 @@ public final class Pacer {
 
     /** Takes effect after the next run. */
     public void setMinInterval(Duration minInterval) {
-        minIntervalNanos = minInterval.toNanos();
+        nextIntervalNanos = minInterval.toNanos();
     }
 
     /** Ensures that the action runs after this call returns. */
     public void requestRun() {
-        if (isScheduled) {
-            return;
+        if (!isRequested) {
+            isRequested = true;
+            scheduleRun();
         }
-        isScheduled = true;
-        long delayNanos = nextRunNanos - loop.getMonotonicNanos();
+    }
+
+    /** Like {@link #requestRun}, for work that has already waited elsewhere, or that another node waits for. */
+    public void requestUrgentRun() {
+        isUrgent = true;
+        advanceTimer();
+        requestRun();
+    }
+
+    /** Records that a batch was sent, and that {@link #recordAnswer} will follow. */
+    public void awaitAnswer() {
+        isAwaitingAnswer = true;
+    }
+
+    /** Records that all batches are answered or abandoned. */
+    public void recordAnswer() {
+        isAwaitingAnswer = false;
+        advanceTimer();
+    }
+
+    private long computeOrdinaryDueNanos() {
+        return lastRunNanos + (isAwaitingAnswer ? 2 : 1) * intervalNanos;
+    }
+
+    private long computeDueNanos() {
+        long urgentDueNanos = budgetRefillNanos - (URGENT_BURST_COUNT - 1) * intervalNanos;
+        return isUrgent ? Math.min(computeOrdinaryDueNanos(), urgentDueNanos) : computeOrdinaryDueNanos();
+    }
+
+    private void scheduleRun() {
+        timerDueNanos = computeDueNanos();
+        long delayNanos = timerDueNanos - loop.getMonotonicNanos();
         if (delayNanos > 0) {
             timer = loop.schedule(Duration.ofNanos(delayNanos), this::runAction);
         } else {
@@ -48,25 +104,24 @@ public final class Pacer {
         }
     }
 
-    /** Like {@link #requestRun}, but shortens the current interval to at most {@code maxInterval}. */
-    public void requestEarlyRun(Duration maxInterval) {
-        long earlyRunNanos = lastRunNanos + maxInterval.toNanos();
-        if (earlyRunNanos < nextRunNanos) {
-            nextRunNanos = earlyRunNanos;
-            if (timer != null) {
-                timer.cancel();
-                timer = null;
-                isScheduled = false;
-            }
+    private void advanceTimer() {
+        if (timer != null && computeDueNanos() < timerDueNanos) {
+            timer.cancel();
+            timer = null;
+            scheduleRun();
         }
-        requestRun();
     }
 
     private void runAction() {
+        long nowNanos = loop.getMonotonicNanos();
+        if (isUrgent && nowNanos < computeOrdinaryDueNanos()) {
+            budgetRefillNanos = Math.max(budgetRefillNanos, nowNanos) + intervalNanos;
+        }
         timer = null;
-        isScheduled = false;
-        lastRunNanos = loop.getMonotonicNanos();
-        nextRunNanos = lastRunNanos + Variants.CURRENT.selectNanos(name, loop.getWallClockMillis(), minIntervalNanos);
+        isRequested = false;
+        isUrgent = false;
+        lastRunNanos = nowNanos;
+        intervalNanos = Variants.CURRENT.selectNanos(name, loop.getWallClockMillis(), nextIntervalNanos);
         action.run();
     }
 }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Serves applied, and so committed, records to stores. It runs on followers as well as on the leader. */
 final class FeedService {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedService.class);
-    private static final Duration MIN_INTERVAL = Duration.ofMillis(2);
+    private static final Duration MIN_INTERVAL = Duration.ofMillis(8);
 
     /** Limits all replicas together to 20,000 messages per second, however many stores there are. */
     private static final Duration INTERVAL_PER_STORE = Duration.ofNanos(50_000);

@@ -41,7 +41,7 @@ public record GatewaySettings(
             RoutingMode.PLACEMENT,
             20_000,
             Duration.ofMillis(20),
-            Duration.ofMillis(4),
+            Duration.ofMillis(1),
             Duration.ofSeconds(10),
             Duration.ofSeconds(30),
             100,

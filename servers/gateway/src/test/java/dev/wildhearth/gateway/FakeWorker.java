@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -61,7 +60,6 @@ final class FakeWorker {
                         message.requests().stream()
                                 .map(FakeWorker.this::runRequest)
                                 .toList(),
-                        BatchingHint.NONE,
                         false,
                         queueDelayMicros,
                         0);

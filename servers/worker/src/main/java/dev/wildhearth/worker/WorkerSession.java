@@ -106,6 +106,7 @@ final class WorkerSession implements SliceListener {
 
     void onRevocationRequested(ResourceId resourceId, FencingToken token) {
         leases.onRevocationRequested(resourceId, token);
+        pipeline.onRevocationRequested(resourceId);
         router.onRevocationRequested(resourceId);
         lookahead.onRevocationRequested(resourceId);
     }
@@ -114,11 +115,6 @@ final class WorkerSession implements SliceListener {
         scheduler.abortEdits();
         pipeline.abortBatches();
         players.abortRequests();
-    }
-
-    @Override
-    public void onSliceEnded(boolean isDrained) {
-        pipeline.onSliceEnded(isDrained);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.wildhearth.codec;
 
 import dev.wildhearth.Microbenchmark;
-import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -85,8 +84,7 @@ public class CodecBenchmark extends Microbenchmark {
         }
         messages = List.of(
                 new Message<>(EditProtocol.PROTOCOL.requestCodec(), new EditProtocol.Requests(requests)),
-                new Message<>(
-                        EditProtocol.PROTOCOL.responseCodec(), new EditProtocol.Replies(replies, BatchingHint.NONE)),
+                new Message<>(EditProtocol.PROTOCOL.responseCodec(), new EditProtocol.Replies(replies)),
                 new Message<>(Codecs.createListCodec(ResourceDelta.CODEC), deltas));
     }
 

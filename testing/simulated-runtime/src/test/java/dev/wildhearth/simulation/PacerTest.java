@@ -22,34 +22,56 @@ class PacerTest {
     private final Pacer pacer = new Pacer(loop, Duration.ofSeconds(10), this::recordRun);
 
     @ParameterizedTest
-    @CsvSource({"true, 1, 2", "true, 4, 4", "true, 15, 10", "false, 1, 2", "false, 4, 4", "false, 15, 10"})
-    void earlyRequestShortensTheIntervalSinceTheLastRun(
-            boolean isScheduled, int maxIntervalSeconds, long expectedSeconds) {
+    @CsvSource({"4, 10", "14, 14", "25, 20"})
+    void runWaitsForAnswerForAtMostSecondInterval(int answerSeconds, long expectedSeconds) {
         pacer.requestRun();
-        simulation.runFor(Duration.ofSeconds(2));
+        simulation.runFor(Duration.ofSeconds(1));
+        pacer.awaitAnswer();
+        pacer.requestRun();
 
-        if (isScheduled) {
-            pacer.requestRun();
-        }
-        pacer.requestEarlyRun(Duration.ofSeconds(maxIntervalSeconds));
+        simulation.runFor(Duration.ofSeconds(answerSeconds - 1));
+        pacer.recordAnswer();
         simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(runSeconds).containsExactly(0L, expectedSeconds);
     }
 
     @Test
-    void earlyRequestsCoalesceAndTheNextIntervalIsFull() {
+    void urgentRequestsCoalesceAndTheNextIntervalIsFull() {
         pacer.requestRun();
         simulation.runFor(Duration.ofSeconds(3));
 
         pacer.requestRun();
-        pacer.requestEarlyRun(Duration.ofSeconds(2));
-        pacer.requestEarlyRun(Duration.ofSeconds(1));
+        pacer.requestUrgentRun();
+        pacer.requestUrgentRun();
         simulation.runFor(Duration.ofSeconds(1));
         pacer.requestRun();
         simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(runSeconds).containsExactly(0L, 3L, 13L);
+    }
+
+    @Test
+    void urgentRequestsGetBurstAndThenAtMostOneExtraRunPerInterval() {
+        for (int second = 0; second < 100; second++) {
+            pacer.requestUrgentRun();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(runSeconds).startsWith(0L, 1L, 2L, 3L, 4L, 11L).hasSizeLessThanOrEqualTo(4 + 2 * 10);
+    }
+
+    @Test
+    void budgetOfUrgentRunsRefillsWhileIdle() {
+        for (int round = 0; round < 2; round++) {
+            for (int second = 0; second < 5; second++) {
+                pacer.requestUrgentRun();
+                simulation.runFor(Duration.ofSeconds(1));
+            }
+            simulation.runFor(Duration.ofSeconds(45));
+        }
+
+        assertThat(runSeconds).containsExactly(0L, 1L, 2L, 3L, 4L, 50L, 51L, 52L, 53L, 54L);
     }
 
     private void recordRun() {

@@ -4,6 +4,7 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.Outcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
@@ -17,6 +18,12 @@ public final class EditProtocol {
 
     /** The outcome of an edit that a worker has shed for lack of time or memory. */
     public static final Outcome OVERLOADED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
+
+    /**
+     * Limits all workers together to 16,000 timed batches per second, and to 8,000 once commits are slow. Each batch costs the
+     * log's leader and two lock replicas a request and a reply. See journal/design/scale.md.
+     */
+    private static final long BATCH_INTERVAL_NANOS_PER_WORKER = 62_500;
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {
@@ -32,28 +39,29 @@ public final class EditProtocol {
      * @param deadlineClockMillis the worker's {@link dev.wildhearth.cluster.lock.DeadlineClock}, or 0 if the message has no reading
      */
     public record Replies(
-            List<PlayerReply> replies,
-            BatchingHint hint,
-            boolean lacksPartition,
-            int queueDelayMicros,
-            long deadlineClockMillis) {
+            List<PlayerReply> replies, boolean lacksPartition, int queueDelayMicros, long deadlineClockMillis) {
         /** The answer to a ping from a worker that can commit. */
-        public static final Replies READY = new Replies(List.of(), BatchingHint.NONE);
+        public static final Replies READY = new Replies(List.of());
 
         /** Like {@link #READY}, from a worker that cannot read some partition. */
-        public static final Replies PARTLY_READY = new Replies(List.of(), BatchingHint.NONE, true, 0, 0);
+        public static final Replies PARTLY_READY = new Replies(List.of(), true, 0, 0);
 
         /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
-        public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)), BatchingHint.NONE);
+        public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)));
 
-        public Replies(List<PlayerReply> replies, BatchingHint hint) {
-            this(replies, hint, false, 0, 0);
+        public Replies(List<PlayerReply> replies) {
+            this(replies, false, 0, 0);
         }
 
         public Replies withDeadlineClock(long clockMillis) {
-            return new Replies(replies, hint, lacksPartition, queueDelayMicros, clockMillis);
+            return new Replies(replies, lacksPartition, queueDelayMicros, clockMillis);
         }
     }
 
     private EditProtocol() {}
+
+    /** Returns the interval of batches to and from a worker, which is {@code minInterval} unless there are many workers. */
+    public static Duration scaleBatchInterval(Duration minInterval, int liveWorkerCount) {
+        return Duration.ofNanos(Math.max(minInterval.toNanos(), BATCH_INTERVAL_NANOS_PER_WORKER * liveWorkerCount));
+    }
 }

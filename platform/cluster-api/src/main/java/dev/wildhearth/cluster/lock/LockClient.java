@@ -199,7 +199,7 @@ public final class LockClient implements LockSession {
     private void queueRequest(ResourceId resourceId, long token) {
         if (stream.isPresent()) {
             stream.get().queueRequest(resourceId, token);
-            requestPacer.requestRun();
+            requestPacer.requestUrgentRun();
         }
     }
 

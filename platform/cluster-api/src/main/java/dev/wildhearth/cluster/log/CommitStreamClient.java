@@ -37,9 +37,13 @@ public final class CommitStreamClient implements CommitStream {
      */
     private static final Duration RETIREMENT_PERIOD = Duration.ofSeconds(1);
 
+    /** No edit waits for a transfer, so it leaves with the next batch. Alone, it would start a Raft round just before that batch. */
+    private static final Duration MAX_TRANSFER_DELAY = Duration.ofMillis(5);
+
     /** A request that {@link LeaderMessage.FenceResults} answers, with one result for each of {@code fences}. */
     private record FenceRequest(CommitRequest message, SessionId sessionId, List<Fence> fences) {}
 
+    private final EventLoop loop;
     private final Listener listener;
     private final long clientId;
     private final LeaderConnection<CommitRequest, LeaderMessage> leader;
@@ -67,6 +71,7 @@ public final class CommitStreamClient implements CommitStream {
     /** Present until the log has accepted the session's claim. Until then, the session sends and receives nothing else. */
     private Optional<LockWitness> claimWitness = Optional.empty();
 
+    private EventLoop.@Nullable Timer transferTimer;
     private @Nullable SessionId sessionId;
     private long streamNumber;
     private long acceptedCount;
@@ -76,6 +81,7 @@ public final class CommitStreamClient implements CommitStream {
     private int dueRetirementCount;
 
     public CommitStreamClient(NodeContext context, Listener listener) {
+        loop = context.loop();
         this.listener = listener;
         clientId = context.random().nextLong();
         leader = new LeaderConnection<>(
@@ -124,13 +130,15 @@ public final class CommitStreamClient implements CommitStream {
     @Override
     public void fenceResource(ResourceId resourceId, FencingToken token) {
         unsentFences.add(new Fence(resourceId, token));
-        fencePacer.requestRun();
+        fencePacer.requestUrgentRun();
     }
 
     @Override
     public void transferFence(ResourceId resourceId, FencingToken token, FencingToken previousToken) {
         unsentTransfers.add(new Transfer(new Fence(resourceId, token), previousToken));
-        fencePacer.requestRun();
+        if (transferTimer == null) {
+            transferTimer = loop.schedule(MAX_TRANSFER_DELAY, this::sendTransfers);
+        }
     }
 
     @Override
@@ -169,6 +177,7 @@ public final class CommitStreamClient implements CommitStream {
 
     public void close() {
         retirementTimer.cancel();
+        cancelTransferTimer();
         leader.close();
     }
 
@@ -188,11 +197,19 @@ public final class CommitStreamClient implements CommitStream {
     }
 
     private void sendTransfers() {
+        cancelTransferTimer();
         drainInGroups(
                 unsentTransfers,
                 transfers -> sendFenceRequest(
                         new TransferFences(getSessionId(), ++lastRequestNumber, transfers),
                         transfers.stream().map(Transfer::fence).toList()));
+    }
+
+    private void cancelTransferTimer() {
+        if (transferTimer != null) {
+            transferTimer.cancel();
+            transferTimer = null;
+        }
     }
 
     private void sendRetirements() {

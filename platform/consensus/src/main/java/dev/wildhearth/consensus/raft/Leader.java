@@ -39,7 +39,7 @@ final class Leader {
     /** A backlog is applied in slices of this size, between which the loop replicates and sends heartbeats. */
     private static final long APPLY_SLICE_BYTES = 256 << 10;
     /** Under load, most commit indexes reach followers with the next entries instead of in their own message. */
-    private static final Duration COMMIT_NOTICE_INTERVAL = Duration.ofMillis(3);
+    private static final Duration COMMIT_NOTICE_INTERVAL = Duration.ofMillis(8);
 
     private final RaftContext raft;
     private final RaftCore core;
@@ -207,6 +207,7 @@ final class Leader {
 
     private void appendOperation(Operation operation) {
         core.appendOperation(operation);
+        appendPacer.awaitAnswer();
         long index = core.getLastIndex();
         if (operation.getSizeBytes() > LARGE_ENTRY_BYTES) {
             lastLargeIndex = index;
@@ -242,6 +243,9 @@ final class Leader {
         proposals.recordCommit(commitIndex);
         core.commitEntries(commitIndex);
         health.recordCommitStall(0);
+        if (commitIndex == core.getLastIndex()) {
+            appendPacer.recordAnswer();
+        }
         requestCommitNotices();
         if (sliceBytes >= APPLY_SLICE_BYTES) {
             isSliceScheduled = true;
@@ -249,7 +253,7 @@ final class Leader {
         }
     }
 
-    /** Waiting commands are appended within one batch interval, and that request carries the commit index. */
+    /** Waiting commands are appended within two batch intervals, and that request carries the commit index. */
     private boolean needsCommitNotices() {
         return sendsCommitNotices && !(proposals.hasWaitingCommands() && canAppend());
     }

@@ -45,7 +45,7 @@ public final class NettyEventLoop implements EventLoop, Closeable {
         this(threadName, Duration.ZERO, failureHandler);
     }
 
-    /** While the loop is busy, its input and other threads' tasks wait for a timer, or at most {@code readInterval}. */
+    /** While the loop is busy, its input waits for a timer or a task, or at most {@code readInterval}. */
     public NettyEventLoop(String threadName, Duration readInterval, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         nettyLoop = new SingleThreadIoEventLoop(
@@ -53,7 +53,7 @@ public final class NettyEventLoop implements EventLoop, Closeable {
                 affinityGroup.createThreadFactory(threadName),
                 readInterval.isZero()
                         ? NativeTransport.createIoHandlerFactory()
-                        : PacedIoHandler.createDeferringFactory(readInterval),
+                        : PacedIoHandler.createFactory(readInterval),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM.toMillis());

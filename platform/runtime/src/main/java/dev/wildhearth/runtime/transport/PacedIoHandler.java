@@ -11,35 +11,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a busy event loop wake up once for the input of many sockets. After a poll that found input, further input does
- * not wake the thread until the read interval has passed. Timers still do, tasks optionally, and each wake-up also
+ * not wake the thread until the read interval has passed. Timers and tasks still do, and each wake-up also
  * polls. An idle loop therefore adds no delay.
  */
 public final class PacedIoHandler implements IoHandler {
     private final IoHandler delegate;
     private final long readIntervalNanos;
-    private final boolean defersTasks;
     private long nextPollNanos = System.nanoTime();
     private volatile @Nullable Thread parkedThread;
 
-    private PacedIoHandler(IoHandler delegate, Duration readInterval, boolean defersTasks) {
-        this.defersTasks = defersTasks;
+    private PacedIoHandler(IoHandler delegate, Duration readInterval) {
         this.delegate = delegate;
         readIntervalNanos = readInterval.toNanos();
     }
 
-    /** For a thread whose tasks are urgent, and wake it at once. */
     public static IoHandlerFactory createFactory(Duration readInterval) {
-        return createFactory(readInterval, false);
-    }
-
-    /** For a thread whose output waits for timers anyway. Tasks from other threads wait like input. */
-    public static IoHandlerFactory createDeferringFactory(Duration readInterval) {
-        return createFactory(readInterval, true);
-    }
-
-    private static IoHandlerFactory createFactory(Duration readInterval, boolean defersTasks) {
         IoHandlerFactory delegateFactory = NativeTransport.createIoHandlerFactory();
-        return executor -> new PacedIoHandler(delegateFactory.newHandler(executor), readInterval, defersTasks);
+        return executor -> new PacedIoHandler(delegateFactory.newHandler(executor), readInterval);
     }
 
     @Override
@@ -54,12 +42,8 @@ public final class PacedIoHandler implements IoHandler {
 
     @Override
     public void wakeup() {
-        Thread thread = parkedThread;
-        // A parked thread checks its task queue before it blocks again.
-        if (thread == null || !defersTasks) {
-            LockSupport.unpark(thread);
-            delegate.wakeup();
-        }
+        LockSupport.unpark(parkedThread);
+        delegate.wakeup();
     }
 
     @Override

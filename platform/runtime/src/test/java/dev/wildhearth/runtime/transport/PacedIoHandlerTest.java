@@ -36,22 +36,8 @@ class PacedIoHandlerTest {
         }
     }
 
-    @Test
-    void defersTaskUntilEndOfReadInterval() throws Exception {
-        Duration interval = Duration.ofMillis(300);
-        long endNanos = System.nanoTime() + interval.toNanos();
-        Thread thread = startReadInterval(PacedIoHandler.createDeferringFactory(interval));
-        while (thread.getState() != Thread.State.TIMED_WAITING && System.nanoTime() - endNanos < 0) {
-            Thread.onSpinWait();
-        }
-
-        long runNanos = group.submit(() -> System.nanoTime()).get();
-
-        assertThat(runNanos - endNanos).isNotNegative();
-    }
-
-    /** Returns the loop's thread, once that has read the input that starts the interval. */
-    private Thread startReadInterval(IoHandlerFactory factory) throws Exception {
+    /** Returns once the loop has read the input that starts the interval. */
+    private void startReadInterval(IoHandlerFactory factory) throws Exception {
         group = new MultiThreadIoEventLoopGroup(1, factory);
         var acceptingThread = new CompletableFuture<Thread>();
         SocketAddress address = new ServerBootstrap()
@@ -63,6 +49,6 @@ class PacedIoHandlerTest {
                 .channel()
                 .localAddress();
         SocketChannel.open(address).close();
-        return acceptingThread.get();
+        assertThat(acceptingThread.get()).isNotSameAs(Thread.currentThread());
     }
 }

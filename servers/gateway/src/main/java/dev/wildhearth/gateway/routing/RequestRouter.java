@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.lock.DeadlineClock;
@@ -47,6 +48,7 @@ public final class RequestRouter {
     private final PlacementView placement;
     private final RoutingMode mode;
     private final DeadlineClock deadlineClock;
+    private final Duration batchInterval;
     private final Pacer flushPacer;
     private final Map<NodeId, WorkerLink> links = new LinkedHashMap<>();
     private final List<WorkerLink> unflushedLinks = new ArrayList<>();
@@ -73,6 +75,7 @@ public final class RequestRouter {
         deadlineClock = new DeadlineClock(context.loop());
         this.context = context;
         this.placement = placement;
+        this.batchInterval = batchInterval;
         flushPacer = new Pacer(context.loop(), batchInterval, this::flushLinks).withName("gateway_batch");
         resendCounter =
                 context.metrics().getCounter("gateway_resends_total", "Requests that were sent to a worker again");
@@ -221,6 +224,8 @@ public final class RequestRouter {
     }
 
     private void flushLinks() {
+        flushPacer.setMinInterval(EditProtocol.scaleBatchInterval(
+                batchInterval, placement.getLiveWorkers().size()));
         unflushedLinks.forEach(WorkerLink::flushBatch);
         unflushedLinks.clear();
     }

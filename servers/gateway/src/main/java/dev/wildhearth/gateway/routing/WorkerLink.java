@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway.routing;
 
-import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -18,10 +17,6 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private static final int MAX_BATCH_REQUESTS = 1024;
     private static final int MAX_BATCH_PAYLOAD_BYTES = 1 << 20;
 
-    /** A larger batch has amortized its messages, and a worker should start on it. */
-    private static final int MAX_DELAYED_REQUESTS = 64;
-
-    private static final long URGENT_SLOT_NANOS = Duration.ofMillis(4).toNanos();
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     private static final int PING_DELAY_CHECKS = 4;
     private static final int RECENT_CHECKS = 8;
@@ -44,12 +39,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     private final RequestRouter router;
     private final NodeId workerId;
-    private final SlotTimer slotTimer;
 
-    /** Usually idle, unlike the router's timer, which all links share. */
-    private final SlotTimer urgentTimer;
-
-    private BatchingHint hint = BatchingHint.NONE;
     private List<PlayerRequest> batch = new ArrayList<>();
     private @Nullable Connection<EditProtocol.Requests> connection;
     private boolean isLive = true;
@@ -66,8 +56,6 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     WorkerLink(RequestRouter router, NodeId workerId) {
         this.router = router;
         this.workerId = workerId;
-        slotTimer = new SlotTimer(router.getContext().loop(), this::sendBatch);
-        urgentTimer = new SlotTimer(router.getContext().loop(), this::sendBatch);
     }
 
     boolean isLive() {
@@ -103,12 +91,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     }
 
     void send(PlayerRequest request) {
-        boolean isMainGateway = hint.intervalMicros() > 0;
-        if (hint.isUrgent(request) || (isMainGateway && batch.size() >= MAX_DELAYED_REQUESTS)) {
-            urgentTimer.requestRun(URGENT_SLOT_NANOS);
-        } else if (isMainGateway && request instanceof PlayerRequest.Edit) {
-            slotTimer.requestRun(TimeUnit.MICROSECONDS.toNanos(hint.intervalMicros()));
-        } else if (!isFlushRequested) {
+        if (!isFlushRequested) {
             isFlushRequested = true;
             router.requestFlush(this);
         }
@@ -187,7 +170,6 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         }
 
         batch.clear();
-        hint = BatchingHint.NONE;
         hasAnswered = false;
         readyCheckCount = 0;
         unansweredCount = 0;
@@ -219,7 +201,6 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         if (message.deadlineClockMillis() != 0) {
             router.getDeadlineClock().advanceTo(message.deadlineClockMillis());
         }
-        hint = message.hint();
         queueDelayNanos = TimeUnit.MICROSECONDS.toNanos(message.queueDelayMicros());
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;

@@ -2,7 +2,6 @@ package dev.wildhearth.gateway.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -54,8 +53,7 @@ class WorkerLinkTest {
     @Test
     void partlyReceivedReplyCountsAsProgress() {
         var simulation = new Simulation(1);
-        var replies =
-                new EditProtocol.Replies(Collections.nCopies(10_000, new PlayerReply.Retry(1)), BatchingHint.NONE);
+        var replies = new EditProtocol.Replies(Collections.nCopies(10_000, new PlayerReply.Retry(1)));
         simulation.addNode(WORKER).start().network().listen(EditProtocol.PROTOCOL, connection -> {
             connection.send(replies);
             return new ConnectionHandler<>() {

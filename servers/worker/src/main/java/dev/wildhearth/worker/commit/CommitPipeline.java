@@ -1,11 +1,14 @@
 package dev.wildhearth.worker.commit;
 
+import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,23 +35,17 @@ public final class CommitPipeline {
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
     private final WorkerContext worker;
     private final SessionLeases leases;
-    private final BatchTimer timer;
+    private final Pacer pacer;
     private final BatchBuilder openBatch;
     private long uncommittedBytes;
     private long confirmedProbeNumber;
-
-    /** The main gateway's requests are in the run queue, and the open batch closes once they have run. */
-    private boolean closesAfterBacklog;
 
     public CommitPipeline(WorkerContext worker, SessionLeases leases) {
         this.worker = worker;
         this.leases = leases;
         openBatch = new BatchBuilder(worker, leases);
-        timer = new BatchTimer(worker, () -> {
-            if (countUncommittedBatches() < MAX_SMALL_BATCH_COUNT) {
-                closeOpenBatch();
-            }
-        });
+        pacer = new Pacer(worker.loop(), worker.settings().batchInterval(), this::closeDueBatch)
+                .withName("worker_batch");
     }
 
     public boolean isFull() {
@@ -94,32 +91,19 @@ public final class CommitPipeline {
         openBatch.addEdit(edit, changes, cause);
         if (openBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES) {
             closeOpenBatch();
-        } else if (edit.isDelayed() && mayCloseEarly()) {
-            timer.requestEarlyClose();
-        } else if (!closesAfterBacklog) {
-            timer.requestClose();
+        } else if (edit.isDelayed()) {
+            requestEarlyClose();
+        } else {
+            pacer.requestRun();
         }
     }
 
-    public Duration getBatchInterval() {
-        return timer.getInterval();
-    }
-
-    /** Closes the open batch when the run queue is next empty, instead of waiting for the timer. */
-    public void closeAfterBacklog() {
-        closesAfterBacklog = true;
-    }
-
-    /** The run queue yields to the event loop. {@code isDrained} is whether nothing in it can run. */
-    public void onSliceEnded(boolean isDrained) {
-        if (closesAfterBacklog && !openBatch.isEmpty()) {
-            if (isDrained) {
-                timer.requestCloseForGateway();
-            } else {
-                timer.requestClose();
-            }
+    /** Closes the open batch early if it delays the release of {@code resourceId}. */
+    public void onRevocationRequested(ResourceId resourceId) {
+        Lease lease = leases.findLease(resourceId);
+        if (lease != null && lease.getUncommittedBatchNumber() == openBatch.getBatch().number) {
+            requestEarlyClose();
         }
-        closesAfterBacklog &= !isDrained;
     }
 
     public void onProbeConfirmed(long probeNumber) {
@@ -152,8 +136,11 @@ public final class CommitPipeline {
             edit.onCommitted(commit);
         }
         worker.metrics().publishEditCounts();
+        if (countUncommittedBatches() == 0) {
+            pacer.recordAnswer();
+        }
         if (!openBatch.isEmpty()) {
-            timer.requestClose();
+            pacer.requestRun();
         }
     }
 
@@ -165,9 +152,16 @@ public final class CommitPipeline {
         submittedBatches.clear();
         closedBatches.clear();
         uncommittedBytes = 0;
+        pacer.recordAnswer();
         for (PendingBatch batch : batches) {
             batch.leases.forEach(leases::onBatchAborted);
             batch.edits.forEach(BatchedEdit::onAborted);
+        }
+    }
+
+    private void closeDueBatch() {
+        if (countUncommittedBatches() < MAX_SMALL_BATCH_COUNT) {
+            closeOpenBatch();
         }
     }
 
@@ -179,12 +173,19 @@ public final class CommitPipeline {
         uncommittedBytes += batch.getSizeBytes();
         batch.probeNumber = worker.lockSession().sendProbe();
         closedBatches.add(batch);
-        timer.updateInterval();
+        pacer.awaitAnswer();
+        pacer.setMinInterval(EditProtocol.scaleBatchInterval(
+                worker.settings().batchInterval(),
+                worker.placement().getLiveWorkers().size()));
         submitBatches();
     }
 
-    private boolean mayCloseEarly() {
-        return countUncommittedBatches() < MAX_BATCH_COUNT_FOR_EARLY_CLOSE;
+    private void requestEarlyClose() {
+        if (countUncommittedBatches() < MAX_BATCH_COUNT_FOR_EARLY_CLOSE) {
+            pacer.requestUrgentRun();
+        } else {
+            pacer.requestRun();
+        }
     }
 
     private int countUncommittedBatches() {

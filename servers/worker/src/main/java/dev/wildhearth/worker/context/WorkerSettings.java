@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * The {@code worker} section of the cluster file.
  *
- * @param batchInterval time between batches under load; neither an idle worker nor a delayed edit waits for it
+ * @param batchInterval the shortest time between two batches; neither an idle worker nor a delayed edit waits for it
  * @param editDeadline time after which an edit that still waits for leases is recorded as expired
  * @param idleLeaseTimeout time after which an unused lease is released
  * @param maxQueuedRequests player requests beyond this are answered with a retry
@@ -24,7 +24,7 @@ public record WorkerSettings(
     public static final WorkerSettings DEFAULTS = new WorkerSettings(
             PartitionCheck.PROBE,
             Execution.ON_ARRIVAL,
-            Duration.ofMillis(5),
+            Duration.ofMillis(3),
             Duration.ofSeconds(8),
             Duration.ofMinutes(2),
             40_000,

@@ -1,6 +1,5 @@
 package dev.wildhearth.worker.player;
 
-import dev.wildhearth.cluster.edit.BatchingHint;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.WorkerTrace;
@@ -21,7 +20,6 @@ public final class GatewayConnection {
     private final DeadlineClock deadlineClock;
     private final Pacer replyPacer;
     private List<PlayerReply> replies = new ArrayList<>();
-    private BatchingHint hint = BatchingHint.NONE;
     private @Nullable GameContent announcedContent;
     private LongSupplier queueDelayNanos = () -> 0;
     private boolean isClosed;
@@ -42,7 +40,7 @@ public final class GatewayConnection {
     public void announceContent(GameContent content) {
         if (content != announcedContent) {
             announcedContent = content;
-            connection.send(new EditProtocol.Replies(List.of(PlayerReply.Content.of(content)), hint));
+            connection.send(new EditProtocol.Replies(List.of(PlayerReply.Content.of(content))));
         }
     }
 
@@ -66,11 +64,6 @@ public final class GatewayConnection {
         replyPacer.requestRun();
     }
 
-    /** Takes effect with the next reply. */
-    void setBatchingHint(BatchingHint newHint) {
-        hint = newHint;
-    }
-
     /** Each message of replies reports the current value of {@code source}. */
     void setQueueDelaySource(LongSupplier source) {
         queueDelayNanos = source;
@@ -78,7 +71,7 @@ public final class GatewayConnection {
 
     private void flushReplies() {
         connection.send(new EditProtocol.Replies(
-                replies, hint, false, WorkerTrace.toMicros(queueDelayNanos.getAsLong()), deadlineClock.getMillis()));
+                replies, false, WorkerTrace.toMicros(queueDelayNanos.getAsLong()), deadlineClock.getMillis()));
         replies = new ArrayList<>();
     }
 }

@@ -34,17 +34,11 @@ final class PlayerQueues implements PlayerTask.Backlog {
     private final EditScheduler scheduler;
     private final RequestPrefetcher prefetcher;
     private final AdmissionPolicy admission;
-    private final BatchingHintSelector hintSelector;
     private int queuedCount;
 
     PlayerQueues(
-            WorkerContext worker,
-            EditScheduler scheduler,
-            RequestPrefetcher prefetcher,
-            AdmissionPolicy admission,
-            BatchingHintSelector hintSelector) {
+            WorkerContext worker, EditScheduler scheduler, RequestPrefetcher prefetcher, AdmissionPolicy admission) {
         this.admission = admission;
-        this.hintSelector = hintSelector;
         this.worker = worker;
         this.scheduler = scheduler;
         this.prefetcher = prefetcher;
@@ -96,9 +90,6 @@ final class PlayerQueues implements PlayerTask.Backlog {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
         PlayerTask predecessor = queue.removeFirst();
         changeQueuedCount(predecessor, -1);
-        if (predecessor instanceof ActionTask finished) {
-            hintSelector.recordAction(finished.action.request.actionId(), finished.hasWaited());
-        }
         while (queue.peekFirst() instanceof ActionTask next && next.isOrphaned()) {
             changeQueuedCount(queue.removeFirst(), -1);
         }

@@ -11,7 +11,6 @@ import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.RuleRunner;
 import dev.wildhearth.world.ResourceId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -20,9 +19,7 @@ import java.util.function.LongSupplier;
 public final class PlayerService {
     private static final int REQUESTS_PER_PREFETCH = 24;
 
-    private final BatchingHintSelector hintSelector = new BatchingHintSelector();
     private final WorkerContext worker;
-    private final CommitPipeline pipeline;
     private final RuleRunner rules;
     private final EditRouter router;
     private final PlayerBudgets budgets;
@@ -43,7 +40,6 @@ public final class PlayerService {
             ChunkLookahead lookahead,
             LargeEditLimiter largeEdits) {
         this.worker = worker;
-        this.pipeline = pipeline;
         this.rules = rules;
         this.router = router;
         queueDelayNanos = scheduler::getQueueDelayNanos;
@@ -52,7 +48,7 @@ public final class PlayerService {
         admission = new AdmissionPolicy(worker, scheduler, router, largeEdits, budgets);
         accounting = new ActionAccounting(worker, router, lookahead, largeEdits, budgets);
         prefetcher = new RequestPrefetcher(scheduler.getLeases());
-        queues = new PlayerQueues(worker, scheduler, prefetcher, admission, hintSelector);
+        queues = new PlayerQueues(worker, scheduler, prefetcher, admission);
         taskContext = new PlayerTask.Context(worker, queues, scheduler.getLeases(), pipeline);
     }
 
@@ -68,12 +64,6 @@ public final class PlayerService {
 
     private void admitMessage(List<PlayerRequest> requests, GatewayConnection gateway) {
         gateway.setQueueDelaySource(queueDelayNanos);
-        if (hintSelector.recordMessage(gateway, requests.size())) {
-            gateway.setBatchingHint(hintSelector.createHint(pipeline.getBatchInterval()));
-            pipeline.closeAfterBacklog();
-        } else {
-            gateway.setBatchingHint(hintSelector.createHint(Duration.ZERO));
-        }
         long nowNanos = worker.loop().getMonotonicNanos();
         var tasks = new ArrayList<PlayerTask>();
         var firstTasks = new ArrayList<PlayerTask>();

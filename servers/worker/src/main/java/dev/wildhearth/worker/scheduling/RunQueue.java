@@ -140,12 +140,12 @@ final class RunQueue {
             ClassQueue queue = listener.isPaused() ? null : selectQueue();
             if (queue == null) {
                 isSliceScheduled = false;
-                finishSlice(true, nowNanos);
+                finishSlice(nowNanos);
                 return;
             }
             nowNanos = runNextEdit(queue, nowNanos);
         }
-        finishSlice(false, nowNanos);
+        finishSlice(nowNanos);
         loop.schedule(Duration.ZERO, this::runSlice);
     }
 
@@ -183,10 +183,9 @@ final class RunQueue {
         }
     }
 
-    private void finishSlice(boolean isDrained, long nowNanos) {
+    private void finishSlice(long nowNanos) {
         boolean isStalled = listener.isStalled(nowNanos);
         boolean hasSmallEdits = hasEdits(WorkClass.PLAYER) || hasEdits(WorkClass.BULK) || hasEdits(WorkClass.RESUMED);
         backlog.finishSlice(hasSmallEdits, hasEdits(WorkClass.LARGE), isStalled, nowNanos);
-        listener.onSliceEnded(isDrained);
     }
 }

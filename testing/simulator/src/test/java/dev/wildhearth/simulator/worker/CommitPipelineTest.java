@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.NodeContext;
@@ -16,6 +17,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,10 +41,11 @@ class CommitPipelineTest {
     }
 
     @Test
-    void editOnLoadedChunkWaitsForBatchInterval() {
+    void editOnLoadedChunkWaitsForTwoIntervalsWhilePreviousBatchIsUncommitted() {
         submitFirstBatch();
 
-        startEdit(0);
+        var _ = startEdit(0);
+        cluster.simulation.runFor(BATCH_INTERVAL);
         assertThat(uncommittedBatchCount).isEqualTo(1);
 
         cluster.simulation.runFor(BATCH_INTERVAL);
@@ -50,15 +53,30 @@ class CommitPipelineTest {
     }
 
     @Test
+    void delayedEditsCloseBatchesEarlyWithinBudget() {
+        submitFirstBatch();
+
+        for (int index = 1; index <= 5; index++) {
+            var _ = startEdit(index);
+        }
+        assertThat(uncommittedBatchCount).isEqualTo(5);
+
+        cluster.simulation.runFor(BATCH_INTERVAL.dividedBy(2));
+        assertThat(uncommittedBatchCount).isEqualTo(6);
+    }
+
+    @Test
     void delayedEditClosesBatchEarlyUnlessEightAreUncommitted() {
         submitFirstBatch();
 
         for (int index = 1; index < 8; index++) {
-            startEdit(index);
+            cluster.simulation.runFor(BATCH_INTERVAL);
+            var _ = startEdit(index);
         }
         assertThat(uncommittedBatchCount).isEqualTo(8);
 
-        startEdit(8);
+        var _ = startEdit(8);
+        cluster.simulation.runFor(BATCH_INTERVAL);
         assertThat(uncommittedBatchCount).isEqualTo(8);
 
         cluster.simulation.runFor(BATCH_INTERVAL);
@@ -66,14 +84,17 @@ class CommitPipelineTest {
     }
 
     @Test
-    void earlyCloseWaits125MicrosecondsPerLiveWorker() {
-        liveWorkerCount = 1200;
+    void intervalGrowsWithLiveWorkers() {
+        liveWorkerCount = 9600;
+        cluster.simulation.runFor(BATCH_INTERVAL.multipliedBy(2));
+        cluster.waitUntilSaved(startEdit(1));
         submitFirstBatch();
 
-        startEdit(1);
-        assertThat(uncommittedBatchCount).as("after 100 of 150 ms").isEqualTo(1);
+        var _ = startEdit(0);
+        cluster.runMillis(1000);
+        assertThat(uncommittedBatchCount).as("after 1,100 of 1,200 ms").isEqualTo(1);
 
-        cluster.runMillis(100);
+        cluster.runMillis(150);
         assertThat(uncommittedBatchCount).isEqualTo(2);
     }
 
@@ -81,14 +102,14 @@ class CommitPipelineTest {
     private void submitFirstBatch() {
         cluster.simulation.runFor(BATCH_INTERVAL.multipliedBy(2));
         dropsAcceptances = true;
-        startEdit(0);
+        var _ = startEdit(0);
         assertThat(uncommittedBatchCount).as("an idle worker adds no delay").isEqualTo(1);
     }
 
     /** The first edit on each chunk is delayed, because it waits for the lease. */
-    private void startEdit(int chunkX) {
+    private CompletableFuture<EditResult> startEdit(int chunkX) {
         var position = Actions.createPosition(chunkX * BlockPosition.CHUNK_SIDE, Town.BUILDING_HEIGHT, 0);
-        var _ = cluster.startEdit(player, Town.installChest(position, 1, 0));
+        return cluster.startEdit(player, Town.installChest(position, 1, 0));
     }
 
     private final class InterceptingAssembly extends ServerAssembly {

@@ -33,7 +33,7 @@ import java.util.random.RandomGenerator;
  * queues, so the results count round trips, fsyncs and timers only. See journal/design/handover.md.
  *
  * <p>Arguments: the seed; the mean delay from an offer to its acceptance in milliseconds; the number of gateways in
- * use, 1 or 2. With one, every worker has a main gateway, as with regional gateways.
+ * use, 1 or 2. With one, every worker gets its edits from one gateway, as with regions.
  */
 public final class HandoverBenchmark {
     private static final int WORKER_COUNT = 60;

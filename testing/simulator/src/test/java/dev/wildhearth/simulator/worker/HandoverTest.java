@@ -77,6 +77,19 @@ class HandoverTest {
     }
 
     @Test
+    void holderClosesBatchThatDelaysRelease() {
+        cluster.waitUntilSaved(startEdit(recipient, 1, GRANT));
+        var batchedEdit = startEdit(recipient, 1, GRANT);
+        assertThat(batchedEdit).isNotDone();
+
+        var offer = startEdit(sender, 0, OFFER);
+
+        assertThat(batchedEdit).isCompletedWithValueMatching(EditResult::isSaved);
+        assertThat(offer).isCompletedWithValueMatching(EditResult::isSaved);
+        assertNoRefusalOrViolation();
+    }
+
+    @Test
     void editStaysBehindUnsubmittedBatchOnSameResource() {
         cluster.getWorker(1).pauseProcess();
         var offer = startEdit(sender, 0, OFFER);
