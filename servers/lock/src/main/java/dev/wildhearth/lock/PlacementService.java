@@ -145,7 +145,6 @@ final class PlacementService implements LockState.Observer {
     @Override
     public void onRevocationRequested(ResourceId resourceId) {
         if (resourceId.isChunk()) {
-            planner.recordHandover();
             revocationRates.addCount(AreaId.ofChunk(resourceId), 1, 0, context.getMonotonicNanos());
         }
     }

@@ -39,7 +39,6 @@ class PlacementTest {
                 500,
                 200,
                 0,
-                0,
                 false,
                 TOWN.stream().map(area -> new LoadReport.AreaLoad(area, 50)).toList(),
                 TOWN.stream()
@@ -76,10 +75,7 @@ class PlacementTest {
         var subscriber = new PlacementClient(node.start());
         for (int step = 0; step < 200; step++) {
             var link = new LoadReport.AreaLink(new AreaId(step), new AreaId(step + 200), 5);
-            cluster.workers
-                    .getFirst()
-                    .session
-                    .reportLoad(new LoadReport(500, 5, 0, 0, false, List.of(), List.of(link)));
+            cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, 0, false, List.of(), List.of(link)));
             cluster.runMillis(500);
             if (step == 10) {
                 cluster.simulation.getNetwork().isolateNode(node.getId());
@@ -125,7 +121,7 @@ class PlacementTest {
 
         Consumer<List<LoadReport.AreaLoad>> reportLoad = loads -> {
             for (int step = 0; step < 60; step++) {
-                cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, 0, 0, false, loads, links));
+                cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, 0, false, loads, links));
                 cluster.runMillis(500);
             }
         };

@@ -7,7 +7,6 @@ import java.util.List;
  * What one worker ran during the last {@code periodMillis}, counting player edits and machine steps.
  *
  * @param editCount all edits, where a large one counts as several
- * @param distantAreaCount the areas that edits used and that are not adjacent to their anchor, summed over the edits
  * @param queuedRequestCount players' requests that have not run at the end of the period
  * @param isOverloaded whether the worker's queueing delay has approached its target during the period
  * @param areas edits by the area of their anchor chunk, counting a player's on admission; may omit nearly idle areas
@@ -16,7 +15,6 @@ import java.util.List;
 public record LoadReport(
         int periodMillis,
         int editCount,
-        int distantAreaCount,
         int queuedRequestCount,
         boolean isOverloaded,
         List<AreaLoad> areas,

@@ -35,7 +35,6 @@ public final class PlacementPlanner {
     private final WorkerShares shares;
     private final HotGroupBalancer hotGroupBalancer;
     private final WorkerRegionPlanner regionPlanner;
-    private final WorkerConsolidator consolidator;
     private final BacklogDetector backlogs;
     private final Duration splitDelay;
     private final long startNanos;
@@ -56,7 +55,6 @@ public final class PlacementPlanner {
         shares = new WorkerShares(statistics, settings.busyWorkerEditsPerSecond());
         hotGroupBalancer = new HotGroupBalancer(groups, statistics, settings.busyWorkerEditsPerSecond());
         regionPlanner = new WorkerRegionPlanner(groups, sideChunks, nowNanos);
-        consolidator = new WorkerConsolidator(statistics, settings);
         backlogs = new BacklogDetector(statistics);
         hotAreaRate = settings.hotAreaEditsPerSecond();
     }
@@ -72,15 +70,7 @@ public final class PlacementPlanner {
         report.links().forEach(link -> merger.recordLink(link, report.periodMillis(), nowNanos));
         regionPlanner.recordLoad(report);
         backlogs.recordLoad(worker, report, nowNanos);
-        consolidator.recordLoad(worker, report, nowNanos);
-        if (!consolidator.isConsolidated()) {
-            recordBusyGroups(report);
-        }
-    }
-
-    /** Counts a request for a chunk that another worker holds. */
-    public void recordHandover() {
-        consolidator.recordHandover();
+        recordBusyGroups(report);
     }
 
     /** Returns the next change, which the caller must propose before any later one. */
@@ -94,7 +84,6 @@ public final class PlacementPlanner {
         hotAreaRate = Math.max(
                 settings.hotAreaEditsPerSecond(),
                 MIN_HOT_AREA_FRACTION * statistics.workerRates().sumRates(workerTable.getLiveWorkers(), nowNanos));
-        consolidator.updateHandoverRate(nowNanos);
         merger.mergeGroups(nowNanos);
         if (nowNanos - startNanos >= splitDelay.toNanos()) {
             splitter.splitGroups(nowNanos);
@@ -104,10 +93,8 @@ public final class PlacementPlanner {
             return groups.takeChange(List.of());
         }
         clearHotFlags(nowNanos);
-        return groups.takeChange(consolidator.planShares(workerTable, nowNanos).orElseGet(() -> {
-            hotGroupBalancer.moveHotGroups(workerTable, nowNanos);
-            return shares.raiseShares(workerTable, nowNanos);
-        }));
+        hotGroupBalancer.moveHotGroups(workerTable, nowNanos);
+        return groups.takeChange(shares.raiseShares(workerTable, nowNanos));
     }
 
     /** Returns the workers' next regions. {@code listedWorkers} are those of the cluster file. */

@@ -29,10 +29,6 @@ final class PlannerFixture {
     final Map<SessionId, WorkerSession> sessions = new LinkedHashMap<>();
     final Map<NodeId, Integer> queuedRequestCounts = new TreeMap<>();
     boolean areWorkersOverloaded;
-    double distantAreasPerEdit;
-
-    /** The fraction of distant chunks that their owners use too. */
-    double contendedFraction = 1;
 
     private final PlacementPlanner planner;
     private final RandomGenerator random = new SplittableRandom(1);
@@ -164,25 +160,16 @@ final class PlannerFixture {
                         link.getKey().first(), link.getKey().second(), drawEditCount(link.getValue())))
                 .filter(link -> link.editCount() > 0)
                 .collect(Collectors.groupingBy(link -> getOwner(link.anchorArea())));
-        Map<NodeId, Double> workerRates = getWorkerRates();
-        double totalRate =
-                workerRates.values().stream().mapToDouble(Double::doubleValue).sum();
         for (NodeId worker : workerTable.getLiveWorkers()) {
             List<LoadReport.AreaLoad> workerLoads = loads.getOrDefault(worker, List.of());
             int editCount = workerLoads.stream()
                     .mapToInt(LoadReport.AreaLoad::editCount)
                     .sum();
-            int distantAreaCount = (int) (distantAreasPerEdit * editCount);
-            // A distant chunk of another worker moves here and back.
-            double remoteFraction = 1 - workerRates.getOrDefault(worker, 0.0) / totalRate;
-            IntStream.range(0, (int) (2 * remoteFraction * distantAreaCount * contendedFraction))
-                    .forEach(_ -> planner.recordHandover());
             planner.recordLoad(
                     worker,
                     new LoadReport(
                             500,
                             editCount,
-                            distantAreaCount,
                             queuedRequestCounts.getOrDefault(worker, 0),
                             areWorkersOverloaded,
                             workerLoads,

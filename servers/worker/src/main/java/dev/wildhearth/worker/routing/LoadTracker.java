@@ -30,7 +30,6 @@ public final class LoadTracker {
     private final List<AreaPair> pairs = new ArrayList<>();
     private final Long2IntOpenHashMap editCountsByPair = new Long2IntOpenHashMap();
     private int editCount;
-    private int distantAreaCount;
     private int queuedRequestCount;
 
     /** Returns the cost of an edit, as a number of small edits. */
@@ -51,7 +50,6 @@ public final class LoadTracker {
             AreaId area = AreaId.ofChunk(resources.getResourceId(index));
             if (!area.equals(anchorArea) && !area.equals(previousArea)) {
                 recordLink(new AreaPair(anchorArea, area));
-                distantAreaCount += area.isAdjacentTo(anchorArea) ? 0 : 1;
             }
             previousArea = area;
         }
@@ -96,13 +94,11 @@ public final class LoadTracker {
                 links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count));
             }
         }
-        var report = new LoadReport(
-                (int) period.toMillis(), editCount, distantAreaCount, queuedRequestCount, isOverloaded, areas, links);
+        var report = new LoadReport((int) period.toMillis(), editCount, queuedRequestCount, isOverloaded, areas, links);
         editCountsByArea.clear();
         editCountsByPair.clear();
         pairs.clear();
         editCount = 0;
-        distantAreaCount = 0;
         return report;
     }
 
