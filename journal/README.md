@@ -41,6 +41,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [The tail of a handover, and why there are no loans](design/early-release.md)
 - [Ending a crashed worker's session early](design/crashed-workers.md)
 - [One batch timer per edit, and what a worker's cycles go to](design/batch-timers.md)
+- [One pacing rule, and what makes the tail](design/pacing.md)
 - [Trade-offs in the edit path](design/worker-trade-offs.md)
 - [Edits without an answer](design/unanswered-edits.md)
 
