@@ -12,6 +12,7 @@ export interface NodeSummary {
   state: string;
   leader: boolean;
   problems: string[];
+  release: string;
 }
 
 export interface Health {
@@ -19,6 +20,7 @@ export interface Health {
   savingFailures: string[];
   warnings: string[];
   overload: string;
+  clusterVersion: number;
 }
 
 export interface MetricPoint {

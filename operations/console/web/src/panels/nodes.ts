@@ -10,7 +10,7 @@ const ROLE_TITLES = {
 };
 
 export async function refreshNodes(): Promise<void> {
-  const { nodes, savingFailures, warnings, overload } = await fetchJson<Health>("health");
+  const { nodes, savingFailures, warnings, overload, clusterVersion } = await fetchJson<Health>("health");
   const unhealthyNodes = nodes.filter((node) => node.state !== "serving");
   const isSaving = savingFailures.length === 0;
   const servingCount = `${nodes.length - unhealthyNodes.length} of ${nodes.length} nodes serving`;
@@ -25,6 +25,8 @@ export async function refreshNodes(): Promise<void> {
       createElement("dt", "", title),
       createElement("dd", "", ...nodes.filter((node) => node.role === role).map(createNodeBadge)),
     ]),
+    createElement("dt", "", "Cluster version"),
+    createElement("dd", "", clusterVersion === 0 ? "unknown" : String(clusterVersion)),
   );
 }
 
@@ -40,6 +42,6 @@ function createNodeBadge(node: NodeSummary): HTMLElement {
     node.leader ? " leader" : "",
   );
   badge.dataset.state = node.state;
-  badge.title = `${node.id} in ${node.zone}: ${node.state}`;
+  badge.title = `${node.id} in ${node.zone}: ${node.state}${node.release === "" ? "" : `, release ${node.release}`}`;
   return badge;
 }

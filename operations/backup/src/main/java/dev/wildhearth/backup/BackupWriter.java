@@ -160,6 +160,7 @@ public record BackupWriter(
                 snapshot.head().createWitness(snapshot.position()).incarnation(),
                 snapshot.getRolloutNumber(),
                 snapshot.head().worldMillis(),
+                snapshot.getClusterVersion(),
                 snapshot.world(),
                 counter.toCensus(snapshot.position()));
     }

@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.codec.VersionGate;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.WorldSettings;
 import java.io.BufferedOutputStream;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -82,13 +84,16 @@ record ChangeFile(Path path, Header header) {
             Optional<List<ArrivalTime>> arrivalTimes,
             Optional<Long> confirmedClockId) {}
 
-    /** {@code endHostTime} is the host's reading at the range's {@code endMillis}, if the range ends at a head of the log. */
+    /** {@code endHostTime} is the host's reading at the range's {@code endMillis}, if the range ends at a head of the log.
+     * {@code clusterVersion} is at least that of the records. An earlier release must be able to read it, so a later one
+     * adds entries to the archive, and no components here. */
     record Header(
             long instanceId,
             Range range,
             List<PartitionSummary> partitions,
             Origin origin,
-            Optional<HostTime> endHostTime) {}
+            Optional<HostTime> endHostTime,
+            int clusterVersion) {}
 
     record Version1Header(long instanceId, Range range, List<PartitionSummary> partitions) {
         Header toHeader() {
@@ -97,7 +102,8 @@ record ChangeFile(Path path, Header header) {
                     range,
                     partitions,
                     new Origin(0, List.of(), 0, Optional.empty(), Optional.empty()),
-                    Optional.empty());
+                    Optional.empty(),
+                    VersionGate.BASE_VERSION);
         }
     }
 
@@ -114,7 +120,8 @@ record ChangeFile(Path path, Header header) {
                     range,
                     partitions,
                     new Origin(origin.logIncarnation(), starts, 0, Optional.empty(), Optional.empty()),
-                    Optional.empty());
+                    Optional.empty(),
+                    VersionGate.BASE_VERSION);
         }
 
         /** The format has no position of a deployment, which may be anywhere in the range, or after a part of a split range. */
@@ -144,6 +151,7 @@ record ChangeFile(Path path, Header header) {
             Range range,
             Origin origin,
             Optional<HostTime> endHostTime,
+            IntSupplier clusterVersionSource,
             int threadCount,
             PageSource source)
             throws IOException {
@@ -167,7 +175,13 @@ record ChangeFile(Path path, Header header) {
             writeEntry(
                     zip,
                     HEADER_ENTRY,
-                    HEADER_CODEC.encode(new Header(world.instanceId(), range, partitions, origin, endHostTime)));
+                    HEADER_CODEC.encode(new Header(
+                            world.instanceId(),
+                            range,
+                            partitions,
+                            origin,
+                            endHostTime,
+                            clusterVersionSource.getAsInt())));
         }
         DurableFiles.syncRecursively(partialFile);
     }
@@ -241,6 +255,7 @@ record ChangeFile(Path path, Header header) {
     }
 
     void readPages(int partition, PageConsumer consumer) throws IOException {
+        Manifest.requireSupportedVersion(header.clusterVersion(), path);
         int pageCount = header.partitions().get(partition).pageCount();
         if (pageCount > 0) {
             try (ZipFile zip = openZip(path)) {

@@ -21,6 +21,9 @@ public interface ChangeSource {
     /** Returns the times that the log still has of the positions above {@code afterPosition}, up to {@code endPosition}. */
     List<ArrivalTime> fetchArrivalTimes(long afterPosition, long endPosition);
 
+    /** Returns a cluster version that is at least that of every change read so far. */
+    int getClusterVersion();
+
     HostTime readHostTime();
 
     /**

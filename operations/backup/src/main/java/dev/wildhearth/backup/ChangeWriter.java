@@ -218,6 +218,7 @@ final class ChangeWriter {
                                 .filter(time -> time.agreesWith(head.wallClockMillis()))
                                 .map(_ -> head.clockId())),
                 endHostTime,
+                source::getClusterVersion,
                 source.getThreadCount(),
                 (partition, consumer) -> readPartition(partition, range, consumer));
         requireWitness(source.fetchHead(), witness);

@@ -51,6 +51,11 @@ public final class ClusterSource implements ChangeSource {
     }
 
     @Override
+    public int getClusterVersion() {
+        return session.getClusterVersion();
+    }
+
+    @Override
     public WorldSettings getWorld() {
         return session.getWorld();
     }

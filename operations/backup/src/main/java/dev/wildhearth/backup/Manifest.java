@@ -1,14 +1,18 @@
 package dev.wildhearth.backup;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.codec.VersionGate;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -26,6 +30,7 @@ import java.time.Instant;
  * @param logIncarnation the {@linkplain QualifiedPosition incarnation} that assigned the marker's position, or 0 if unknown
  * @param rolloutNumber the deployment of the backup's plug-ins, or 0 if none is known
  * @param worldTimeMillis the world time from which a restore continues, or 0 if unknown
+ * @param clusterVersion at least that of all data in the backup; a restored cluster starts with it
  * @param census the stores' own count at the marker, which is not derived from the backup's files
  */
 public record Manifest(
@@ -37,6 +42,7 @@ public record Manifest(
         long logIncarnation,
         long rolloutNumber,
         long worldTimeMillis,
+        int clusterVersion,
         WorldSettings world,
         Census census) {
     static final String FILE_NAME = "manifest.json";
@@ -64,7 +70,22 @@ public record Manifest(
             fields.put("host_boot_id", "").put("host_uptime_millis", 0);
         }
         fields.put("world_time_millis", fields.path("world_time_millis").asLong(0));
-        return MAPPER.treeToValue(document, Manifest.class);
+        int clusterVersion = fields.path("cluster_version").asInt(VersionGate.BASE_VERSION);
+        fields.put("cluster_version", clusterVersion);
+        // A later release's backup stays listed, so that a restore refuses it instead of taking an earlier one.
+        ObjectReader reader = clusterVersion > Release.CURRENT.maxClusterVersion()
+                ? MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                : MAPPER.reader();
+        return reader.treeToValue(document, Manifest.class);
+    }
+
+    static void requireSupportedVersion(int clusterVersion, Path path) throws BackupException {
+        Release release = Release.CURRENT;
+        if (clusterVersion > release.maxClusterVersion()) {
+            throw new BackupException(
+                    "the backup needs a later release: path=%s cluster_version=%d release=%s supported_versions=%s"
+                            .formatted(path, clusterVersion, release.name(), release.formatRange()));
+        }
     }
 
     public long getPosition() {

@@ -55,6 +55,11 @@ public record MarkerSnapshot(
     }
 
     @Override
+    public int getClusterVersion() {
+        return session.getClusterVersion();
+    }
+
+    @Override
     public long getRolloutNumber() {
         return plugins.rolloutNumber();
     }

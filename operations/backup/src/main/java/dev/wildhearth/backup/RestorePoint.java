@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
@@ -84,6 +85,15 @@ public final class RestorePoint {
                 .reduce(base.getManifest().worldTimeMillis(), Math::max);
     }
 
+    /** Returns the cluster version with which a restored cluster starts, and fails if this release lacks it. */
+    int requireClusterVersion() throws BackupException {
+        int version = changeFiles.stream()
+                .mapToInt(file -> file.header().clusterVersion())
+                .reduce(base.getManifest().clusterVersion(), Math::max);
+        Manifest.requireSupportedVersion(version, base.getDirectory());
+        return Math.max(version, Release.CURRENT.minClusterVersion());
+    }
+
     public long getPosition() {
         return position;
     }
@@ -93,6 +103,7 @@ public final class RestorePoint {
      * the changes. Returns the census at this point.
      */
     public Census verifyContents(ProgressListener progress) throws IOException {
+        var _ = requireClusterVersion();
         var _ = base.verifyPluginJars();
         for (String version : listPluginVersions()) {
             var _ = getPluginArchive().verifyJars(version);

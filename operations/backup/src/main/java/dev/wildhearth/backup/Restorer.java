@@ -27,6 +27,7 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
 
     /** Returns the settings of the restored world. {@code config} lists the new cluster's hosts and settings. */
     public WorldSettings restoreCluster(ClusterDirectory target, ClusterConfig config) throws IOException {
+        var _ = point.requireClusterVersion();
         Path stagingDirectory = Path.of(target.root() + ".restoring");
         if (Files.exists(target.root()) && !isResultOf(stagingDirectory, target)) {
             throw new BackupException("a restore needs a directory that does not exist: dir=" + target.root());
@@ -114,7 +115,8 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         }
         DurableFiles.deleteAtomically(requestFile);
         DurableFiles.deleteRecursively(stagedRoot);
-        ClusterDirectory staged = ClusterInitializer.initializeCluster(stagedRoot, config);
+        ClusterDirectory staged =
+                ClusterInitializer.initializeCluster(stagedRoot, config, point.requireClusterVersion());
         point.getBase().verifyTerrainJar().ifPresent(jar -> DurableFiles.copyFile(jar, TerrainJar.getFile(staged)));
         for (Path jar : point.verifyPluginJars()) {
             DurableFiles.copyFile(jar, stagedRoot.resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));

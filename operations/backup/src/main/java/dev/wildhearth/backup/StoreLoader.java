@@ -10,6 +10,7 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.VersionFiles;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -67,6 +68,7 @@ public final class StoreLoader {
 
     /** Loads the stores that wait in this directory, all at once, and returns them. */
     public List<NodeId> loadStores(ProgressListener progress) throws IOException {
+        int clusterVersion = point.requireClusterVersion();
         List<NodeId> pendingStores = stores.stream()
                 .filter(store -> Files.exists(directory.getPendingRestoreDirectory(store)))
                 .toList();
@@ -85,7 +87,10 @@ public final class StoreLoader {
         if (subtotalsByPartition.size() == world.partitionCount()) {
             var _ = point.verifyCensus(List.copyOf(subtotalsByPartition.values()));
         }
-        pendingStores.forEach(store -> DurableFiles.deleteAtomically(directory.getPendingRestoreDirectory(store)));
+        for (NodeId store : pendingStores) {
+            new VersionFiles(new FileDisk(directory.getBootstrapDirectory(store))).writeActiveVersion(clusterVersion);
+            DurableFiles.deleteAtomically(directory.getPendingRestoreDirectory(store));
+        }
         return pendingStores;
     }
 

@@ -21,6 +21,9 @@ public interface WorldSnapshot {
     /** Returns the number of the deployment that {@link #copyPlugins} copies, or 0 if nothing was deployed. */
     long getRolloutNumber();
 
+    /** Returns a cluster version that is at least that of every page read so far. */
+    int getClusterVersion();
+
     StoreAdminProtocol.ExportPage exportPage(int partition, long startKey);
 
     ItemCounter.Subtotal countItems(int partition);

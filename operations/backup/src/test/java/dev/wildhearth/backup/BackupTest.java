@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -79,10 +80,27 @@ class BackupTest {
     @Test
     void refusesUnknownFormatVersion() throws IOException {
         Manifest manifest = Manifest.readFrom(backupDirectory);
-        replaceManifest(
-                new Manifest(4, manifest.createdAt(), manifest.createdAt(), "", 0, 0, 0, 0, WORLD, manifest.census()));
+        replaceManifest(new Manifest(
+                4, manifest.createdAt(), manifest.createdAt(), "", 0, 0, 0, 0, 1, WORLD, manifest.census()));
 
         assertThatThrownBy(this::verifyBackup).hasMessageContaining("format_version=4");
+    }
+
+    @Test
+    void refusesBackupOfLaterReleaseBeforeCreatingAnything() throws IOException {
+        int laterVersion = Release.CURRENT.maxClusterVersion() + 1;
+        Path manifestFile = backupDirectory.resolve(Manifest.FILE_NAME);
+        Files.writeString(
+                manifestFile,
+                Files.readString(manifestFile)
+                        .replace(
+                                "\"cluster_version\" : 1",
+                                "\"later_field\" : 0, \"cluster_version\" : " + laterVersion));
+        updateChecksums();
+
+        assertThatThrownBy(this::verifyBackup).hasMessageContaining("needs a later release");
+        assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("cluster_version=" + laterVersion);
+        assertThat(DurableFiles.listDirectory(root)).containsExactly(backupDirectory, source.root());
     }
 
     @Test
@@ -220,6 +238,7 @@ class BackupTest {
                 0,
                 0,
                 0,
+                1,
                 WORLD,
                 new ItemCounter().toCensus(10)));
 
@@ -293,6 +312,10 @@ class BackupTest {
 
     private void replaceManifest(Manifest manifest) throws IOException {
         manifest.writeTo(backupDirectory);
+        updateChecksums();
+    }
+
+    private void updateChecksums() throws IOException {
         ChecksumList.computeFor(
                         backupDirectory,
                         List.copyOf(ChecksumList.readFrom(backupDirectory)

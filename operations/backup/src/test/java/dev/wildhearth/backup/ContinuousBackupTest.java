@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Resource;
@@ -66,6 +67,18 @@ class ContinuousBackupTest {
             assertRestores(series.findPoint(world.getTime(position + 1L).minusMillis(1)), position);
         }
         assertRestores(series.findLatestPoint(), 25);
+    }
+
+    @Test
+    void refusesOnlyPointsOfLaterRelease() throws Exception {
+        world.clusterVersion = Release.CURRENT.maxClusterVersion() + 1;
+        world.appendBatches(10);
+        updateSeries();
+
+        assertThatThrownBy(() -> assertRestores(series.findLatestPoint(), 35))
+                .hasMessageContaining("needs a later release")
+                .hasMessageContaining("cluster_version=" + world.clusterVersion);
+        assertRestores(series.findPoint(25), 25);
     }
 
     @Test

@@ -21,6 +21,11 @@ import java.util.stream.Stream;
 record InMemorySnapshot(WorldSettings world, long position, int exportedPlayerCount, int countedPlayerCount)
         implements WorldSnapshot {
     @Override
+    public int getClusterVersion() {
+        return 1;
+    }
+
+    @Override
     public LogHead head() {
         return new LogHead(position, 1, List.of(), List.of(), 0, 0);
     }

@@ -79,6 +79,7 @@ final class InMemoryWorld implements ChangeSource {
     /** Reads of changes up to this position fail as they do while only a store that is down can confirm them. */
     volatile long unconfirmedPosition;
 
+    volatile int clusterVersion = 1;
     volatile boolean areJarsUnavailable;
     volatile Duration logClockOffset = Duration.ZERO;
 
@@ -205,6 +206,11 @@ final class InMemoryWorld implements ChangeSource {
     }
 
     @Override
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    @Override
     public WorldSettings getWorld() {
         return WORLD;
     }
@@ -314,6 +320,11 @@ final class InMemoryWorld implements ChangeSource {
             HostTime hostTime,
             Collection<Resource> resources)
             implements WorldSnapshot {
+        @Override
+        public int getClusterVersion() {
+            return source.getClusterVersion();
+        }
+
         @Override
         public StoreAdminProtocol.ExportPage exportPage(int partition, long startKey) {
             return new StoreAdminProtocol.ExportPage(

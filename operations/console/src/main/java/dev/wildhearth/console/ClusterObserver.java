@@ -13,6 +13,7 @@ import dev.wildhearth.console.map.LeaseLayer;
 import dev.wildhearth.console.map.PlayerLayer;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterHealth;
+import dev.wildhearth.launcher.ClusterVersions;
 import dev.wildhearth.launcher.MetricSamples;
 import dev.wildhearth.launcher.Overload;
 import dev.wildhearth.runtime.NodeContext;
@@ -33,11 +34,16 @@ import java.util.concurrent.TimeUnit;
 
 /** Owns every connection to the cluster except players' own. It exists only while a page is requesting data. */
 final class ClusterObserver implements Closeable {
-    record NodeSummary(String id, String role, String zone, String state, boolean leader, List<String> problems) {}
+    record NodeSummary(
+            String id, String role, String zone, String state, boolean leader, List<String> problems, String release) {}
 
-    /** Has the sentences of {@link ClusterHealth} and {@link Overload}. */
+    /** Has the sentences of {@link ClusterHealth} and {@link Overload}. {@code clusterVersion} is 0 if no node answers. */
     record HealthSummary(
-            List<NodeSummary> nodes, List<String> savingFailures, List<String> warnings, String overload) {}
+            List<NodeSummary> nodes,
+            List<String> savingFailures,
+            List<String> warnings,
+            String overload,
+            int clusterVersion) {}
 
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_AGE = Duration.ofMillis(800);
@@ -101,13 +107,15 @@ final class ClusterObserver implements Closeable {
                         observation.topology().getZone(status.id()),
                         status.state().toString(),
                         status.leader(),
-                        status.problems()))
+                        status.problems(),
+                        status.version().orElse("")))
                 .toList();
         return new HealthSummary(
                 nodes,
                 observation.listSavingFailures(),
                 observation.listWarnings(),
-                Overload.summarizeStatuses(observation.statuses()).describeOverload());
+                Overload.summarizeStatuses(observation.statuses()).describeOverload(),
+                new ClusterVersions(observation.statuses()).findActiveVersion().orElse(0));
     }
 
     /** Omits the nodes that do not answer promptly, so that a paused one does not interrupt the charts. */

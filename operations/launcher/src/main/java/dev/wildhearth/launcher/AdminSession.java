@@ -22,9 +22,11 @@ import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.AuditPage;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.ExportPage;
 import dev.wildhearth.cluster.store.StoreReadClient;
+import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -51,6 +53,7 @@ public final class AdminSession {
     private static final int LOADED_PARTITIONS_PER_STORE = 3;
 
     private final EventLoop loop;
+    private final ClusterVersion clusterVersion;
     private final WorldSettings world;
     private final LogAdminClient log;
     private final LockAdminClient locks;
@@ -61,6 +64,7 @@ public final class AdminSession {
     private AdminSession(NodeContext context, WorldSettings world) {
         this.world = world;
         loop = context.loop();
+        clusterVersion = context.network().getClusterVersion();
         log = new LogAdminClient(context);
         locks = new LockAdminClient(context);
         partitionView = new PartitionViewClient(context);
@@ -78,6 +82,11 @@ public final class AdminSession {
 
     public WorldSettings getWorld() {
         return world;
+    }
+
+    /** Returns a cluster version that is at least that of everything this session has read. */
+    public int getClusterVersion() {
+        return clusterVersion.getActiveVersion();
     }
 
     public LogStatus fetchLogStatus() {
@@ -246,11 +255,15 @@ public final class AdminSession {
         return joinWithTimeout(service, response);
     }
 
-    private static <T> T joinWithTimeout(String service, CompletableFuture<T> response) {
+    private <T> T joinWithTimeout(String service, CompletableFuture<T> response) {
         try {
             return response.orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                     .join();
         } catch (CompletionException e) {
+            // No repetition helps a tool whose release lacks the cluster version.
+            clusterVersion.listProblems().stream().findFirst().ifPresent(problem -> {
+                throw new ConfigurationException(problem);
+            });
             String detail = e.getCause() instanceof TimeoutException
                     ? "timeout_s=" + REQUEST_TIMEOUT.toSeconds()
                     : "cause=" + e.getCause();

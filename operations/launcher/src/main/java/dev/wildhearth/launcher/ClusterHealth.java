@@ -78,6 +78,7 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         if (nodesByVersion.size() > 1) {
             warnings.add("nodes run different versions: ids_by_version=" + nodesByVersion);
         }
+        new ClusterVersions(statuses).describePendingStep().ifPresent(warnings::add);
         List<NodeId> unavailableStores = streamStatuses(Role.CHUNKSTORE)
                 .filter(status -> !status.hasAnswered())
                 .map(NodeStatus::id)

@@ -2,6 +2,8 @@ package dev.wildhearth.launcher;
 
 import dev.wildhearth.consensus.RaftReplicaFactory;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
+import dev.wildhearth.runtime.VersionFiles;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -27,10 +29,15 @@ public final class ClusterInitializer {
 
     /** Writes the keys, the replicas' initial state and the cluster file. It starts over after an interrupted call. */
     public static ClusterDirectory initializeCluster(Path root, ClusterConfig config) {
+        return initializeCluster(root, config, Release.CURRENT.maxClusterVersion());
+    }
+
+    /** The replicas store {@code clusterVersion}, and the other nodes take it from them. */
+    public static ClusterDirectory initializeCluster(Path root, ClusterConfig config, int clusterVersion) {
         var directory = new ClusterDirectory(root);
         NodeCounts.requireInitialCounts(config);
         try (var _ = CommandLock.acquireForNewCluster(directory)) {
-            writeCluster(directory, config);
+            writeCluster(directory, config, clusterVersion);
         }
         return directory;
     }
@@ -42,13 +49,13 @@ public final class ClusterInitializer {
             if (directory.hasCompleteConfig()) {
                 return false;
             }
-            writeCluster(directory, config);
+            writeCluster(directory, config, Release.CURRENT.maxClusterVersion());
             return true;
         }
     }
 
     /** No node starts while the marker exists, so everything that was written under it can be replaced. */
-    private static void writeCluster(ClusterDirectory directory, ClusterConfig config) {
+    private static void writeCluster(ClusterDirectory directory, ClusterConfig config, int clusterVersion) {
         WorldSettings world = config.getSettings(WorldSection.NAME, WorldSettings.DEFAULTS);
         Path markerFile = directory.getInitializationMarkerFile();
         if (Files.exists(markerFile)) {
@@ -60,7 +67,8 @@ public final class ClusterInitializer {
         new ClusterKeys(directory).createKeys(config);
         long instanceId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         // A restored cluster file may list a retiring replica whose host is gone, and a first start needs every voter.
-        Quorums.REPLICA_ROLES.forEach(role -> bootstrapGroup(directory, instanceId, config.getTargetNodes(role)));
+        Quorums.REPLICA_ROLES.forEach(
+                role -> bootstrapGroup(directory, instanceId, config.getTargetNodes(role), clusterVersion));
         var newWorld = new WorldSettings(
                 world.seed(),
                 world.generatorVersion(),
@@ -84,12 +92,14 @@ public final class ClusterInitializer {
                 });
     }
 
-    private static void bootstrapGroup(ClusterDirectory directory, long instanceId, List<NodeId> members) {
+    private static void bootstrapGroup(
+            ClusterDirectory directory, long instanceId, List<NodeId> members, int clusterVersion) {
         for (NodeId member : members) {
             Path bootstrapDirectory = directory.getBootstrapDirectory(member);
             DurableFiles.createDirectories(bootstrapDirectory);
             try {
                 RaftReplicaFactory.bootstrapGroup(new FileDisk(bootstrapDirectory), instanceId, members);
+                new VersionFiles(new FileDisk(bootstrapDirectory)).writeActiveVersion(clusterVersion);
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot write %s: %s".formatted(bootstrapDirectory, e), e);
             }

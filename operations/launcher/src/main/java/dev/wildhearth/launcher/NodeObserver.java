@@ -85,7 +85,8 @@ final class NodeObserver implements Closeable {
                 ProcessLock.isHeld(directory.getRestartLockFile(nodeId)),
                 0,
                 List.of(),
-                Degradation.NONE);
+                Degradation.NONE,
+                Optional.empty());
     }
 
     private synchronized OperationsClient getOperationsClient() {

@@ -2,6 +2,7 @@ package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.operations.VersionStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
  * @param version empty if the node does not answer
  * @param restarting whether `cluster restart` or `cluster down` has claimed its turn
  * @param voters of its replica group, or none if it reports none
+ * @param versionStatus empty if the node does not answer, or runs release 0.3.0 or earlier
  */
 public record NodeStatus(
         NodeId id,
@@ -29,7 +31,8 @@ public record NodeStatus(
         boolean restarting,
         long unverifiedCopyCount,
         List<NodeId> voters,
-        Degradation degradation) {
+        Degradation degradation,
+        Optional<VersionStatus> versionStatus) {
     /** The states of {@link Server}, one for a node with problems, and two for a node that does not answer. */
     public enum State {
         /** A node of this machine that has no process. */

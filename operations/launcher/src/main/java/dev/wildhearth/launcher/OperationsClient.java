@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.config.NodeConfig;
+import dev.wildhearth.runtime.operations.VersionStatus;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,7 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Locale;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +74,7 @@ final class OperationsClient implements Closeable {
             return new NodeStatus(
                     NodeId.parse(status.required("id").asText()),
                     OptionalLong.of(status.required("pid").asLong()),
-                    NodeStatus.State.valueOf(status.required("state").asText().toUpperCase(Locale.ROOT)),
+                    parseConstant(status.required("state"), NodeStatus.State.RECOVERING),
                     status.required("leader").asBoolean(),
                     status.path("problems").valueStream().map(JsonNode::asText).toList(),
                     status.path("warnings").valueStream().map(JsonNode::asText).toList(),
@@ -86,12 +88,32 @@ final class OperationsClient implements Closeable {
                             .map(voter -> NodeId.parse(voter.asText()))
                             .toList(),
                     new Degradation(
-                            Degradation.Step.valueOf(
-                                    status.path("degradation").asText("none").toUpperCase(Locale.ROOT)),
-                            Degradation.Bottleneck.valueOf(
-                                    status.path("bottleneck").asText("unknown").toUpperCase(Locale.ROOT))));
+                            parseConstant(status.path("degradation"), Degradation.Step.NONE),
+                            parseConstant(status.path("bottleneck"), Degradation.Bottleneck.UNKNOWN)),
+                    Optional.of(status)
+                            .filter(_ -> status.has("cluster_version"))
+                            .map(OperationsClient::parseVersions));
         } catch (IOException e) {
             throw new ClusterException("malformed status: body=" + json, e);
         }
+    }
+
+    private static VersionStatus parseVersions(JsonNode status) {
+        return new VersionStatus(
+                new Release(
+                        status.path("version").asText(),
+                        status.path("min_cluster_version").asInt(),
+                        status.path("max_cluster_version").asInt()),
+                status.path("library_directory").asText(),
+                status.path("prepared_cluster_version").asInt(),
+                status.path("cluster_version").asInt());
+    }
+
+    /** Returns {@code fallback} for a field that an earlier release omits, and for a value that a later one has added. */
+    private static <E extends Enum<E>> E parseConstant(JsonNode field, E fallback) {
+        return Arrays.stream(fallback.getDeclaringClass().getEnumConstants())
+                .filter(constant -> constant.name().equalsIgnoreCase(field.asText()))
+                .findFirst()
+                .orElse(fallback);
     }
 }

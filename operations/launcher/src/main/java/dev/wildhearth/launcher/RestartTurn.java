@@ -1,6 +1,7 @@
 package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.Closeable;
@@ -97,14 +98,15 @@ public final class RestartTurn implements Closeable {
                                         .collect(Collectors.joining("\n")));
     }
 
-    /** Omits a retiring peer that has stopped, unless its replacement is still waiting for its vote. */
+    /** Omits a retiring peer that has stopped, unless its replacement is still waiting for its vote or its partitions. */
     private static List<NodeStatus> fetchPeerStatuses(Cluster cluster, NodeId nodeId) {
         ClusterConfig config = cluster.getConfig();
         List<NodeStatus> statuses = cluster.fetchStatuses(config.getNodes(nodeId.role()));
         boolean hasStandby = statuses.stream().anyMatch(status -> status.state() == NodeStatus.State.STANDBY);
+        boolean needsRetiringPeers = hasStandby || nodeId.role() == Role.CHUNKSTORE;
         return statuses.stream()
                 .filter(status -> !status.id().equals(nodeId)
-                        && (hasStandby || status.hasAnswered() || !config.isRetiring(status.id())))
+                        && (needsRetiringPeers || status.hasAnswered() || !config.isRetiring(status.id())))
                 .toList();
     }
 }

@@ -45,7 +45,8 @@ class ClusterHealthTest {
                 false,
                 2,
                 List.of(),
-                Degradation.NONE);
+                Degradation.NONE,
+                Optional.empty());
 
         assertThat(new ClusterHealth(config, List.of(store), Optional.empty()).listReplicationDefects())
                 .containsExactly("chunkstore-0 has copies that no comparison has verified yet: copy_count=2");

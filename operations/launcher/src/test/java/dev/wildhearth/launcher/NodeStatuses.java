@@ -36,7 +36,8 @@ final class NodeStatuses {
                         : IntStream.range(0, voterCount)
                                 .mapToObj(index -> new NodeId(nodeId.role(), index))
                                 .toList(),
-                Degradation.NONE);
+                Degradation.NONE,
+                Optional.empty());
     }
 
     static NodeStatus createGatewayStatus(int index, Degradation degradation) {
@@ -52,6 +53,7 @@ final class NodeStatuses {
                 false,
                 0,
                 List.of(),
-                degradation);
+                degradation,
+                Optional.empty());
     }
 }

@@ -54,8 +54,9 @@ public final class ClusterVersion implements VersionGate.Policy {
     public static ClusterVersion loadFromDisk(Release release, Disk disk) {
         var files = new VersionFiles(disk);
         try {
-            int preparedVersion = files.readPreparedVersion();
-            int activeVersion = files.readActiveVersion();
+            List<String> fileNames = disk.listFiles();
+            int preparedVersion = VersionFiles.findPreparedVersion(fileNames);
+            int activeVersion = VersionFiles.findActiveVersion(fileNames);
             // An empty directory has the base version, and takes the cluster's from its peers.
             if (preparedVersion > release.maxClusterVersion()
                     || (activeVersion > VersionGate.BASE_VERSION && !release.supportsVersion(activeVersion))) {

@@ -2,6 +2,7 @@ package dev.wildhearth.runtime;
 
 import dev.wildhearth.codec.VersionGate;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,12 +18,12 @@ public record VersionFiles(Disk disk) {
     }
 
     /** An active version is prepared too. */
-    public int readPreparedVersion() throws IOException {
-        return Math.max(readVersion("prepared"), readActiveVersion());
+    public static int findPreparedVersion(List<String> fileNames) {
+        return Math.max(findVersion(fileNames, "prepared"), findActiveVersion(fileNames));
     }
 
-    public int readActiveVersion() throws IOException {
-        return readVersion("active");
+    public static int findActiveVersion(List<String> fileNames) {
+        return findVersion(fileNames, "active");
     }
 
     public void writePreparedVersion(int version) throws IOException {
@@ -33,8 +34,8 @@ public record VersionFiles(Disk disk) {
         writeVersion("active", version);
     }
 
-    private int readVersion(String kind) throws IOException {
-        return disk.listFiles().stream()
+    private static int findVersion(List<String> fileNames, String kind) {
+        return fileNames.stream()
                 .map(NAME_PATTERN::matcher)
                 .filter(Matcher::matches)
                 .filter(matcher -> matcher.group(1).equals(kind))

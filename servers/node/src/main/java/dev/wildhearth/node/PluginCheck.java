@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +35,25 @@ public final class PluginCheck {
         if (PluginStore.findActivatedVersion(directory, workerId).isPresent()) {
             return;
         }
-        List<Path> jars = directory.listPluginJars();
+        requireLoadableJars(directory, workerId, directory.getPluginDirectory());
+    }
+
+    /** Fails if this release refuses a version that another release has deployed to one of {@code workerIds}. */
+    public static void requireLoadableDeployments(ClusterDirectory directory, List<NodeId> workerIds) {
+        var checkedVersions = new HashSet<String>();
+        for (NodeId workerId : workerIds) {
+            PluginStore.findActivatedVersion(directory, workerId)
+                    .filter(jarDirectory -> checkedVersions.add(String.valueOf(jarDirectory.getFileName())))
+                    .ifPresent(jarDirectory -> requireLoadableJars(directory, workerId, jarDirectory));
+        }
+    }
+
+    private static void requireLoadableJars(ClusterDirectory directory, NodeId workerId, Path jarDirectory) {
+        List<Path> jars = ClusterDirectory.listJars(jarDirectory);
         if (jars.isEmpty()) {
             return;
         }
-        PluginValidator.validateJars(directory.getPluginDirectory(), jars);
+        PluginValidator.validateJars(jarDirectory, jars);
         List<String> command = JvmFlags.removeUnknownFlags(JavaCommand.createPrefix(""));
         directory.loadConfig().getSettings(JvmSettings.SECTION, JvmSettings.DEFAULTS).listOptions(workerId).stream()
                 .filter(option -> option.matches("(?s)-D(?!com\\.sun\\.management\\.).*|--[a-z-]+(=.*)?"))
@@ -55,7 +70,7 @@ public final class PluginCheck {
             if (exitCode != 0) {
                 throw new ConfigurationException("%s: cannot load the plug-ins: files=%s exit_code=%d output=%s"
                         .formatted(
-                                directory.getPluginDirectory(),
+                                jarDirectory,
                                 jars.stream().map(Path::getFileName).toList(),
                                 exitCode,
                                 output));

@@ -98,6 +98,11 @@ public final class SimulatedDisk implements Disk {
         files.values().forEach(inode -> inode.losePower(random));
     }
 
+    /** Returns the names of the files that survive any power loss, unless they are deleted. */
+    public List<String> listDurableFiles() {
+        return List.copyOf(durableFiles.keySet());
+    }
+
     public Image copyImage() {
         var contents = new TreeMap<String, byte[]>();
         files.forEach((name, inode) -> contents.put(name, inode.readRange(0, inode.getSize())));

@@ -22,7 +22,7 @@ public final class SimulatedNode {
     private final SimulatedDisk disk;
     private final SimulatedMetrics metrics = new SimulatedMetrics();
     private @Nullable SimulatedProcess process;
-    private Release release = Release.CURRENT;
+    private Release release;
     private long pauseCount;
     private @Nullable NodeContext context;
     private boolean hasPower = true;
@@ -31,6 +31,7 @@ public final class SimulatedNode {
         this.simulation = simulation;
         this.nodeId = nodeId;
         this.random = random;
+        release = simulation.getDefaultRelease();
         cpu = new SimulatedCpu(simulation.getScheduler());
         clock = new SimulatedClock(cpu, random);
         disk = new SimulatedDisk(random.split());
@@ -53,6 +54,10 @@ public final class SimulatedNode {
         process = new SimulatedProcess(simulation.getNetwork(), nodeId, loop, clusterVersion);
         context = new NodeContext(nodeId, loop, process, simulation.getTopology(), disk, random.split(), metrics);
         return context;
+    }
+
+    public Release getRelease() {
+        return release;
     }
 
     /** Selects the release of later processes. They run this build's code, and differ in their range of versions. */

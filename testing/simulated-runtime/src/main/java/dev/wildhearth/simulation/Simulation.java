@@ -3,6 +3,7 @@ package dev.wildhearth.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Simulation {
     private final SimulatedTopology topology = new SimulatedTopology();
     private final Map<NodeId, SimulatedNode> nodes = new LinkedHashMap<>();
     private final SimulatedNetwork network;
+    private Release defaultRelease = Release.CURRENT;
     private ObjIntConsumer<NodeId> encodingListener = (_, _) -> {};
 
     public Simulation(long seed) {
@@ -114,6 +116,15 @@ public final class Simulation {
     /** {@code listener} receives the node and the cluster version of each addition that a node encodes. */
     public void setEncodingListener(ObjIntConsumer<NodeId> listener) {
         encodingListener = listener;
+    }
+
+    /** Selects the release of the nodes that are added from now on. */
+    public void setDefaultRelease(Release release) {
+        defaultRelease = release;
+    }
+
+    Release getDefaultRelease() {
+        return defaultRelease;
     }
 
     ObjIntConsumer<NodeId> getEncodingListener() {

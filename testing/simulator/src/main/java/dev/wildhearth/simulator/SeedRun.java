@@ -16,6 +16,7 @@ import dev.wildhearth.simulator.cluster.RunEvidence;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.cluster.Trace;
+import dev.wildhearth.simulator.cluster.UpgradeOperator;
 import dev.wildhearth.simulator.fault.FaultSchedule;
 import dev.wildhearth.simulator.fault.RowDamage;
 import dev.wildhearth.simulator.workload.Workload;
@@ -54,6 +55,7 @@ public final class SeedRun {
             "worker_retries_total");
 
     private static final double CPU_COST_PROBABILITY = 0.25;
+    private static final double UPGRADE_PROBABILITY = 0.33;
 
     /** At 100, even a cluster without players saturates its leaders. */
     private static final List<Integer> CPU_SLOWDOWNS = List.of(1, 10, 30, 100);
@@ -62,6 +64,7 @@ public final class SeedRun {
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
+    private final Optional<UpgradeOperator> upgrade;
 
     public SeedRun(long seed) {
         this(seed, ServerAssembly::new);
@@ -69,8 +72,20 @@ public final class SeedRun {
 
     SeedRun(long seed, BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
         simulation = new Simulation(seed);
-        cluster = new SimulatedCluster(
-                simulation, SimulationSettings.drawSettings(new Choices(simulation.getRandom())), assemblyFactory);
+        SimulationSettings settings = SimulationSettings.drawSettings(new Choices(simulation.getRandom()));
+        if (hasUpgrade(seed)) {
+            simulation.setDefaultRelease(UpgradeOperator.NEW_RELEASE);
+            cluster = new SimulatedCluster(simulation, settings, assemblyFactory, UpgradeOperator.INITIAL_VERSION);
+            upgrade = Optional.of(new UpgradeOperator(cluster));
+        } else {
+            cluster = new SimulatedCluster(simulation, settings, assemblyFactory);
+            upgrade = Optional.empty();
+        }
+    }
+
+    /** A separate source leaves the other seeds' runs independent of this draw. */
+    static boolean hasUpgrade(long seed) {
+        return new SplittableRandom(~seed).split().nextDouble() < UPGRADE_PROBABILITY;
     }
 
     /** Sends a line to {@code output} for each fault, state change, login and edit. */
@@ -103,11 +118,13 @@ public final class SeedRun {
         var workload = new Workload(cluster, evidence.getHistory());
         workload.startPlayers();
         faults.startFaults();
+        upgrade.ifPresent(UpgradeOperator::startOperations);
         cpuSlowdown.ifPresent(this::setCpuSlowdown);
         simulation.runFor(choices.drawDuration(4000, 20_000));
 
         faults.stopFaults();
         cpuSlowdown.ifPresent(_ -> setCpuSlowdown(1));
+        upgrade.ifPresent(UpgradeOperator::finishUpgrade);
         simulation.runFor(choices.drawDuration(10, 2000));
         workload.stopPlayers();
         cluster.waitUntilServing();

@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
             StatusCommand.class,
             DownCommand.class,
             RestartCommand.class,
+            UpgradeCommand.class,
+            FinalizeCommand.class,
             ExportCommand.class,
             ManifestsCommand.class,
             TargetsCommand.class,

@@ -7,6 +7,7 @@ import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterHealth;
+import dev.wildhearth.launcher.ClusterVersions;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Overload;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
@@ -57,6 +58,9 @@ final class StatusCommand implements Runnable {
     private void printSummary(ClusterHealth health) {
         PrintWriter output = directoryOption.getOutput();
 
+        new ClusterVersions(health.statuses())
+                .findActiveVersion()
+                .ifPresent(version -> output.println("Cluster version: " + version));
         health.listWarnings().forEach(warning -> output.println("Warning: " + warning));
         health.statuses()
                 .forEach(status ->
@@ -142,12 +146,22 @@ final class StatusCommand implements Runnable {
                             status.certificateExpiration()
                                     .map(Instant::toString)
                                     .orElse(null));
+            status.versionStatus()
+                    .ifPresent(versions -> entry.put("cluster_version", versions.activeVersion())
+                            .put("prepared_cluster_version", versions.preparedVersion())
+                            .put("min_cluster_version", versions.release().minClusterVersion())
+                            .put("max_cluster_version", versions.release().maxClusterVersion())
+                            .put("library_directory", versions.libraryDirectory()));
             status.problems().forEach(entry.putArray("problems")::add);
             status.warnings().forEach(entry.putArray("warnings")::add);
             if (node.id().role() == Role.GATEWAY) {
                 entry.put("player_url", node.getPlayerUri().toString());
             }
         }
+        new ClusterVersions(health.statuses())
+                .findActiveVersion()
+                .ifPresentOrElse(
+                        version -> document.put("cluster_version", version), () -> document.putNull("cluster_version"));
         addPlugins(document.putObject("plugins"), plugins);
         document.put("saving_edits", health.listSavingFailures().isEmpty());
         health.listSavingFailures().forEach(document.putArray("saving_failures")::add);

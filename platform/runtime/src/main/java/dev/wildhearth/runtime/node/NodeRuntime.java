@@ -22,6 +22,7 @@ import dev.wildhearth.runtime.operations.StatusReporter;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
 import dev.wildhearth.runtime.transport.NettyNetwork;
+import dev.wildhearth.runtime.upgrade.VersionService;
 import java.io.Closeable;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -138,6 +139,7 @@ public final class NodeRuntime implements Closeable {
     /** Opens the node's port and its operations port, which reports the state of {@code server}. */
     public void bindPorts(Server server) {
         NodeConfig node = topology.getConfig().getNode(context.nodeId());
+        loop.execute(() -> VersionService.startListening(network));
         network.bindPort(node.resolveBindAddress(node.getPort()));
         operationsLoop = new NettyEventLoop("operations", failureHandler);
         var reporter = new StatusReporter(context, server, fileMonitor, directory.getRestartLockFile(node.id()));

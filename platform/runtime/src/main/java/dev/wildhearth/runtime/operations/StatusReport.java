@@ -26,7 +26,7 @@ public record StatusReport(
         boolean leader,
         List<String> problems,
         List<String> warnings,
-        String version,
+        VersionStatus versions,
         Instant certificateExpiration,
         boolean restarting,
         long unverifiedCopyCount,
@@ -47,7 +47,9 @@ public record StatusReport(
     String toJson() {
         return """
 {"id": "%s", "role": "%s", "pid": %s, "state": "%s", "leader": %s, "problems": %s, "warnings": %s, \
-"version": %s, "certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s, "voters": %s, \
+"version": %s, "min_cluster_version": %s, "max_cluster_version": %s, "library_directory": %s, \
+"prepared_cluster_version": %s, "cluster_version": %s, \
+"certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s, "voters": %s, \
 "degradation": "%s", "bottleneck": "%s"}""".formatted(
                 id,
                 id.role(),
@@ -56,7 +58,12 @@ public record StatusReport(
                 leader,
                 problems.stream().map(StatusReport::quoteText).toList(),
                 warnings.stream().map(StatusReport::quoteText).toList(),
-                quoteText(version),
+                quoteText(versions.release().name()),
+                versions.release().minClusterVersion(),
+                versions.release().maxClusterVersion(),
+                quoteText(versions.libraryDirectory()),
+                versions.preparedVersion(),
+                versions.activeVersion(),
                 certificateExpiration,
                 restarting,
                 unverifiedCopyCount,

@@ -37,7 +37,7 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                         server.isLeader(),
                         listProblems(),
                         listWarnings(),
-                        Release.CURRENT.name(),
+                        VersionStatus.of(context.network().getClusterVersion()),
                         Collections.min(files.getExpirations().values()),
                         isRestarting,
                         server.countUnverifiedCopies(),
@@ -69,6 +69,8 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
 
     private void publishMetrics() {
         Metrics metrics = context.metrics();
+        metrics.getGauge("cluster_version", "The cluster version that this node has activated")
+                .set(context.getClusterVersion());
         metrics.getGauge("node_problems", "Reasons for which the node cannot save edits; /status lists them")
                 .set(listProblems().size());
         metrics.getGauge(

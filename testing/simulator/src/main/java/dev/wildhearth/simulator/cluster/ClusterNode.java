@@ -75,6 +75,7 @@ public final class ClusterNode {
 
     public void losePower() {
         machine.losePower();
+        cluster.getVersionChecker().recordPowerLoss(this);
         crashProcess();
     }
 

@@ -14,8 +14,11 @@ import dev.wildhearth.gateway.Gateway;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.VersionFiles;
+import dev.wildhearth.runtime.upgrade.VersionService;
 import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.world.WorldSettings;
@@ -30,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +60,8 @@ public final class SimulatedCluster {
     private CpuCosts cpuCosts = CpuCosts.FREE;
     private final Map<NodeId, Long> socketBacklogs = new HashMap<>();
     private final PartialEditChecker partialEditChecker = new PartialEditChecker(this::getClockMillis);
+    private final VersionChecker versionChecker;
+    private Consumer<NodeContext> startListener = _ -> {};
     private int clientHostCount;
 
     /** Creates stopped nodes with newly initialized disks. */
@@ -63,6 +69,17 @@ public final class SimulatedCluster {
             Simulation simulation,
             SimulationSettings settings,
             BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
+        this(simulation, settings, assemblyFactory, Release.CURRENT.maxClusterVersion());
+    }
+
+    /** Creates a cluster that has not finalized the versions above {@code clusterVersion}. */
+    public SimulatedCluster(
+            Simulation simulation,
+            SimulationSettings settings,
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory,
+            int clusterVersion) {
+        versionChecker = new VersionChecker(this, clusterVersion);
+        simulation.setEncodingListener(versionChecker::checkEncoding);
         this.simulation = simulation;
         this.settings = settings;
         this.assemblyFactory = assemblyFactory;
@@ -71,8 +88,8 @@ public final class SimulatedCluster {
         for (Role role : Role.values()) {
             IntStream.range(0, settings.getNodeCount(role)).forEach(_ -> addNode(role));
         }
-        bootstrapGroup(Role.LOCK);
-        bootstrapGroup(Role.COMMITLOG);
+        bootstrapGroup(Role.LOCK, clusterVersion);
+        bootstrapGroup(Role.COMMITLOG, clusterVersion);
     }
 
     public PartialEditChecker getPartialEditChecker() {
@@ -96,6 +113,7 @@ public final class SimulatedCluster {
         var node = new ClusterNode(
                 this, simulation.addNode(new NodeId(role, getCreatedIds(role).size())));
         node.getMachine().setCpuCosts(cpuCosts);
+        versionChecker.recordAddition(node.getId(), List.copyOf(nodes.values()));
         nodes.put(node.getId(), node);
         return node;
     }
@@ -204,7 +222,18 @@ public final class SimulatedCluster {
         return adminContext.loop().getWallClockMillis();
     }
 
+    VersionChecker getVersionChecker() {
+        return versionChecker;
+    }
+
+    /** {@code listener} receives the context of each server process that starts from now on. */
+    void setStartListener(Consumer<NodeContext> listener) {
+        startListener = listener;
+    }
+
     Server createServer(NodeContext context, RowStore rows) throws IOException {
+        VersionService.startListening(context.network());
+        startListener.accept(context);
         ServerAssembly assembly = assemblyFactory.apply(context, settings.world());
         return switch (context.nodeId().role()) {
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
@@ -232,11 +261,12 @@ public final class SimulatedCluster {
                                         .containsAll(assignment.servingStores()));
     }
 
-    private void bootstrapGroup(Role role) {
+    private void bootstrapGroup(Role role, int clusterVersion) {
         try {
             for (ClusterNode node : getNodes(role)) {
                 RaftReplicaFactory.bootstrapGroup(
                         node.getMachine().getDisk(), settings.world().instanceId(), getNodeIds(role));
+                new VersionFiles(node.getMachine().getDisk()).writeActiveVersion(clusterVersion);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -4,6 +4,7 @@ import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.cluster.store.ComparisonProgress;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.VersionFiles;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulator.cluster.Choices;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -181,10 +182,14 @@ public final class DiskDamage {
         damagedNodes.add(node);
         node.losePower();
         SimulatedDisk.Image image = node.getMachine().getDisk().copyImage();
-        image.files().keySet().removeIf(name -> name.startsWith(REPLICA_FILE_PREFIX));
+        image.files().keySet().removeIf(DiskDamage::isReplicaFile);
         image.files().putAll(backup.replicaFiles());
         node.getMachine().getDisk().restoreImage(image);
         node.setRows(backup.rows().copy());
+    }
+
+    private static boolean isReplicaFile(String name) {
+        return name.startsWith(REPLICA_FILE_PREFIX) || VersionFiles.isVersionFile(name);
     }
 
     private static Backup createEmptyBackup() {
@@ -194,7 +199,7 @@ public final class DiskDamage {
     private static SortedMap<String, byte[]> copyReplicaFiles(ClusterNode node) {
         SortedMap<String, byte[]> files =
                 node.getMachine().getDisk().copyImage().files();
-        files.keySet().removeIf(name -> !name.startsWith(REPLICA_FILE_PREFIX));
+        files.keySet().removeIf(name -> !isReplicaFile(name));
         return files;
     }
 }

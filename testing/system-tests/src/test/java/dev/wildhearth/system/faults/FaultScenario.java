@@ -8,6 +8,7 @@ import dev.wildhearth.bench.report.Report;
 import dev.wildhearth.bench.report.TextReport;
 import dev.wildhearth.bench.run.BenchOptions;
 import dev.wildhearth.bench.run.BenchRun;
+import dev.wildhearth.bench.run.OutputDirectory;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.bench.scenario.Size;
 import dev.wildhearth.system.TestClusters;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
@@ -40,6 +42,7 @@ final class FaultScenario {
     private final Path directory;
     private final Map<String, String> settings = new LinkedHashMap<>(TestClusters.JVM_SETTINGS);
     private String text;
+    private Optional<Path> runningCluster = Optional.empty();
 
     FaultScenario(String name, Path directory) throws IOException {
         text = Pattern.compile("(?<=player_count: )\\d+")
@@ -59,6 +62,12 @@ final class FaultScenario {
         return this;
     }
 
+    /** Uses the cluster in {@code root}, whatever its settings. */
+    FaultScenario withRunningCluster(Path root) {
+        runningCluster = Optional.of(root);
+        return this;
+    }
+
     Report runAndCheck() throws IOException {
         return runAndCheck(_ -> {}, List.of(SLOW_GENERATOR_ERROR));
     }
@@ -69,13 +78,19 @@ final class FaultScenario {
     }
 
     private Report runAndCheck(Consumer<Path> operator, List<String> allowedErrors) throws IOException {
-        BenchOptions options = BenchOptions.createLocal(
+        BenchOptions options = new BenchOptions(
                 new ScenarioSource(text, Size.ONE_MACHINE),
-                directory,
-                ClusterOptions.createDefaults(TestClusters.BASE_PORT, settings));
+                new OutputDirectory(directory),
+                ClusterOptions.createDefaults(TestClusters.BASE_PORT, settings),
+                runningCluster,
+                0,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                false);
         var output = new StringJoiner("\n");
         Report report = new BenchRun(options, new RunLog(output::add))
-                .runScenario(_ -> operator.accept(directory.resolve("bench-cluster")))
+                .runScenario(_ -> operator.accept(runningCluster.orElse(directory.resolve("bench-cluster"))))
                 .report();
         TextReport.formatLines(report).forEach(output::add);
 
