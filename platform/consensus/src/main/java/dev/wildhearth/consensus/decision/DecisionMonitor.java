@@ -7,6 +7,7 @@ import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +88,11 @@ public final class DecisionMonitor {
         this.context = context;
         this.state = state;
         this.replica = replica;
-        protocol = Protocol.of(
-                "decisions", 1, Sample.class, Sample.class, context.nodeId().role());
+        protocol = createProtocol(context.nodeId().role());
+    }
+
+    private static Protocol<Sample, Sample> createProtocol(Role group) {
+        return Protocol.of("decisions", 1, Sample.class, Sample.class, group);
     }
 
     /** Starts a replica of {@code stateMachine} whose decisions are compared with those of its peers. */

@@ -9,22 +9,71 @@ import dev.wildhearth.system.CommandResult;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /** An installation of one release, whose commands run as separate processes. */
 record Build(String classPath) {
+    private static final Path RELEASED_JARS = Path.of("src/test/resources/released/jars.zip");
+    private static final String RANGE_RESOURCE = "dev/wildhearth/runtime/release.properties";
+
+    /** Returns the jars that {@code testing/freeze-release.sh} has saved, with this build's third-party libraries. */
+    static Optional<Build> findPreviousRelease(Path directory) throws IOException {
+        if (Files.notExists(RELEASED_JARS)) {
+            return Optional.empty();
+        }
+        var entries = new ArrayList<String>();
+        try (var archive = new ZipFile(RELEASED_JARS.toFile())) {
+            for (ZipEntry entry : Collections.list(archive.entries())) {
+                Path jar = Files.createDirectories(directory).resolve(entry.getName());
+                Files.copy(archive.getInputStream(entry), jar);
+                entries.add(jar.toString());
+            }
+        }
+        new Build(System.getProperty("java.class.path"))
+                .streamEntries()
+                .filter(entry -> Files.isRegularFile(entry)
+                        && !entry.getFileName().toString().startsWith("wildhearth-"))
+                .forEach(entry -> entries.add(entry.toString()));
+        return Optional.of(new Build(String.join(File.pathSeparator, entries)));
+    }
+
+    int readMaxClusterVersion() throws IOException {
+        var urls = new ArrayList<URL>();
+        for (Path entry : streamEntries().toList()) {
+            urls.add(entry.toUri().toURL());
+        }
+        var properties = new Properties();
+        try (var loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
+            properties.load(loader.getResourceAsStream(RANGE_RESOURCE));
+        }
+        return Integer.parseInt(properties.getProperty("max_cluster_version"));
+    }
+
+    private Stream<Path> streamEntries() {
+        return Pattern.compile(File.pathSeparator).splitAsStream(classPath).map(Path::of);
+    }
+
     /** Returns this process's classes with another range of cluster versions. */
     static Build createWithRange(Path directory, int minClusterVersion, int maxClusterVersion) throws IOException {
         Path jar = Files.createDirectories(directory).resolve("release.jar");
         try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
-            output.putNextEntry(new JarEntry("dev/wildhearth/runtime/release.properties"));
+            output.putNextEntry(new JarEntry(RANGE_RESOURCE));
             output.write("min_cluster_version=%d%nmax_cluster_version=%d%n"
                     .formatted(minClusterVersion, maxClusterVersion)
                     .getBytes(StandardCharsets.UTF_8));

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -21,9 +22,15 @@ class UpgradeIT {
 
     @Test
     void promisesHoldDuringUpgrade(@TempDir Path directory) throws IOException {
-        int newVersion = Math.max(2, Release.CURRENT.maxClusterVersion());
-        Build oldBuild = Build.createWithRange(directory.resolve("old"), newVersion - 1, newVersion - 1);
-        Build newBuild = Build.createWithRange(directory.resolve("new"), newVersion - 1, newVersion);
+        Optional<Build> previousRelease = Build.findPreviousRelease(directory.resolve("old"));
+        int oldVersion = previousRelease.isPresent()
+                ? previousRelease.get().readMaxClusterVersion()
+                : Release.CURRENT.minClusterVersion();
+        Build oldBuild = previousRelease.isPresent()
+                ? previousRelease.get()
+                : Build.createWithRange(directory.resolve("old"), oldVersion, oldVersion);
+        // A build that has no addition yet must finalize too.
+        Build newBuild = Build.createWithRange(directory.resolve("new"), oldVersion, oldVersion + 1);
         Path root = directory.resolve("cluster");
         Path outputFile = directory.resolve("scenario.out");
         try (var _ = Cluster.openTemporary(new ClusterDirectory(root))) {

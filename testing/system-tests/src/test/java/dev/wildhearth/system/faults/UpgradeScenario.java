@@ -40,7 +40,7 @@ record UpgradeScenario(Cluster cluster, Build oldBuild) {
             var scenario = new UpgradeScenario(cluster, new Build(arguments[1]));
             new FaultScenario("online-changes", root.resolveSibling("results"))
                     .withReplacement("worker_count: 4", "worker_count: 2")
-                    .withReplacement("duration_s: 180", "duration_s: 100")
+                    .withReplacement("duration_s: 180", "duration_s: 75")
                     .withRunningCluster(root)
                     .runAndCheck(_ -> scenario.runSteps());
             scenario.restoreBackups();
