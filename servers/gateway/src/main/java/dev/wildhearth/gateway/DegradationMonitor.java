@@ -16,7 +16,7 @@ final class DegradationMonitor {
     private static final Duration SAMPLE_PERIOD = Duration.ofMillis(100);
     private static final int SAMPLES_PER_WINDOW = 20;
 
-    /** A quarter of the default {@code max_admission_delay}. A shorter mean wait causes neither step. */
+    /** About a third of the default {@code max_admission_delay}. A shorter mean wait causes neither step. */
     private static final long MIN_BOTTLENECK_WAIT_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final class Mean {

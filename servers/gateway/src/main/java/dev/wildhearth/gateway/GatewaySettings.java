@@ -40,7 +40,7 @@ public record GatewaySettings(
             Duration.ofMillis(2),
             RoutingMode.PLACEMENT,
             20_000,
-            Duration.ofMillis(20),
+            Duration.ofMillis(14),
             Duration.ofMillis(1),
             Duration.ofSeconds(10),
             Duration.ofSeconds(30),
