@@ -37,6 +37,13 @@ final class OutputBatch {
         buffer = ByteBufAllocator.DEFAULT.directBuffer(Math.max(CAPACITY_BYTES, MAX_HEADER_BYTES + firstPayloadBytes));
     }
 
+    /** Returns the size of a frame's header without a mask. */
+    static int computeHeaderBytes(int payloadBytes) {
+        return payloadBytes < LENGTH_IN_16_BITS
+                ? 2
+                : payloadBytes <= Character.MAX_VALUE ? 2 + Short.BYTES : MAX_HEADER_BYTES;
+    }
+
     /** Returns the work of writing the batch, as a number of small writes. */
     int estimateCost() {
         return connections.size() + buffer.writerIndex() / BYTES_PER_WRITE;

@@ -22,7 +22,9 @@ final class ThreadBridge {
     /** The cost of the batches that the I/O thread has received and not finished. */
     private final AtomicInteger queuedCost = new AtomicInteger();
 
-    /** Confined to the I/O thread, like the next two fields. */
+    /** Confined to the I/O thread, like the next three fields. */
+    private final ByteBuffer plaintext = ByteBuffer.allocateDirect(DirectReader.MAX_RECORD_BYTES);
+
     private final ByteBuffer ciphertext = ByteBuffer.allocateDirect(2 * OutputBatch.CAPACITY_BYTES);
 
     private final List<Runnable> controlTasks = new ArrayList<>();
@@ -61,6 +63,11 @@ final class ThreadBridge {
             ioThread.execute(this::transferLogicTasks);
         }
         (isControl ? controlTasks : ordinaryTasks).add(task);
+    }
+
+    /** Returns a scratch buffer for a {@link DirectReader} on the I/O thread. */
+    ByteBuffer getPlaintextBuffer() {
+        return plaintext;
     }
 
     long getInputDelayNanos() {

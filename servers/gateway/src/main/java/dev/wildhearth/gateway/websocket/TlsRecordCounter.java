@@ -10,9 +10,21 @@ final class TlsRecordCounter {
     /** A header has the type, the version, and the body's length in its last two bytes. */
     private static final int HEADER_BYTES = 5;
 
+    private static final int APPLICATION_DATA_TYPE = 23;
+
     private int headerOffset;
     private int lastTwoHeaderBytes;
     private int remainingBodyBytes;
+
+    /** Returns whether {@code input}, which has not been counted yet, is exactly one record of application data. */
+    boolean isSingleDataRecord(ByteBuf input) {
+        int index = input.readerIndex();
+        return headerOffset == 0
+                && remainingBodyBytes == 0
+                && input.readableBytes() > HEADER_BYTES
+                && input.getByte(index) == APPLICATION_DATA_TYPE
+                && input.getUnsignedShort(index + HEADER_BYTES - Short.BYTES) == input.readableBytes() - HEADER_BYTES;
+    }
 
     /** Returns how many headers of small records end in {@code input}, which continues the previous call's. */
     int countSmallRecords(ByteBuf input) {

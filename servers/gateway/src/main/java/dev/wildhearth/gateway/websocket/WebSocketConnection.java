@@ -232,7 +232,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
         return takenFrameCount < submittedFrameCount;
     }
 
-    private void deliverFrame(byte[] frame) {
+    /** Called on the channel's thread. */
+    void deliverFrame(byte[] frame) {
         if (earlyFrames != null) {
             earlyFrames.add(frame);
             channel.config().setAutoRead(false);

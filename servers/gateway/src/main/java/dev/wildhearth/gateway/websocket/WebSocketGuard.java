@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
@@ -59,12 +60,30 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     /** The frames since the last call of {@link #chargeSmallRecords}. */
     private int frameCount;
 
+    /** The encoded size of all frames that the decoder has produced. */
+    private long decodedBytes;
+
+    /** Whether the last data frame was not final. */
+    private boolean isMessageOpen;
+
+    private boolean hasCloseFrame;
+
     WebSocketGuard(Channel channel) {
         this.channel = channel;
     }
 
     boolean isClosing() {
         return isClosing;
+    }
+
+    /** Returns whether a message may follow, and the decoder holds no part of one after {@code decoderInputBytes}. */
+    boolean isBetweenMessages(long decoderInputBytes) {
+        return decodedBytes == decoderInputBytes && !isMessageOpen && !hasCloseFrame && !isClosing;
+    }
+
+    /** Counts a whole binary message that has bypassed this handler. */
+    void countDirectMessage() {
+        frameCount++;
     }
 
     /** Returns whether a ping or pong has arrived since the last call. May be called on any thread. */
@@ -142,7 +161,7 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     }
 
     private boolean admitFrame(WebSocketFrame frame) {
-        frameCount++;
+        recordFrame(frame);
         boolean isWholeMessage = frame instanceof BinaryWebSocketFrame && frame.isFinalFragment();
         if (frame instanceof TextWebSocketFrame) {
             refuseInput(Disconnect.Code.MALFORMED_REQUEST, "WebSocket messages must be binary");
@@ -160,6 +179,17 @@ final class WebSocketGuard extends ChannelDuplexHandler {
             pongListener.accept(frame.content().getLong(frame.content().readerIndex()));
         }
         return !isClosing && (!(frame instanceof PingWebSocketFrame) || shouldAnswerPing());
+    }
+
+    /** The decoder requires a mask and the shortest length field, so the payload determines the header's size. */
+    private void recordFrame(WebSocketFrame frame) {
+        frameCount++;
+        int payloadBytes = frame.content().readableBytes();
+        decodedBytes += OutputBatch.computeHeaderBytes(payloadBytes) + DirectReader.MASK_BYTES + payloadBytes;
+        hasCloseFrame |= frame instanceof CloseWebSocketFrame;
+        if (frame instanceof BinaryWebSocketFrame || frame instanceof ContinuationWebSocketFrame) {
+            isMessageOpen = !frame.isFinalFragment();
+        }
     }
 
     /** Pongs for a client that does not read would be queued without bound. */

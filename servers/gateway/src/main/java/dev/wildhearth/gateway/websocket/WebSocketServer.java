@@ -249,18 +249,23 @@ public final class WebSocketServer implements Closeable {
         var writer = new TlsWriter(tlsHandler.engine());
         ThreadBridge bridge = bridges.get(Math.floorMod(nextBridgeIndex.getAndIncrement(), bridges.size()));
         var connection = new WebSocketConnection(channel, sourceAddress, meter, writer, guard, bridge, acceptor);
+        var reader =
+                new DirectReader(tlsHandler.engine(), guard, bridge.getPlaintextBuffer(), connection::deliverFrame);
+        meter.setDirectReader(reader);
         channel.pipeline()
                 .addLast(
                         meter,
                         writer,
                         tlsHandler,
+                        reader.createPlaintextCounter(),
                         new HttpServerCodec(),
                         new SingleRequestFilter(),
                         new HttpObjectAggregator(0),
                         guard,
                         new WebSocketServerProtocolHandler(PROTOCOL_CONFIG),
                         new WebSocketFrameAggregator(PlayerConnection.MAX_CLIENT_FRAME_BYTES),
-                        connection);
+                        connection,
+                        meter.createReadShortcut());
         Future<?> handshakeTimer = channel.eventLoop()
                 .schedule(
                         connection::closeUnlessUpgraded, settings.loginTimeout().toMillis(), TimeUnit.MILLISECONDS);

@@ -23,6 +23,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -60,10 +61,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the front end on loopback sockets, against the JDK's WebSocket client and a handler that echoes frames. */
 @Timeout(60)
 class WebSocketServerTest {
+    private static final int READ_SEPARATION_MILLIS = 30;
+
     private final List<Throwable> loopFailures = new ArrayList<>();
     private final NettyEventLoop loop = new NettyEventLoop("gateway", loopFailures::add);
     private final BlockingQueue<PlayerConnection> openedConnections = new LinkedBlockingQueue<>();
@@ -178,6 +183,19 @@ class WebSocketServerTest {
     }
 
     @Test
+    void echoesFramesAfterKeyUpdatesThatArriveAlone() throws Exception {
+        try (Socket socket = openAuthenticatedSocket()) {
+            for (int count = 0; count < 3; count++) {
+                ((SSLSocket) socket).startHandshake();
+                Thread.sleep(READ_SEPARATION_MILLIS);
+                sendSeparateRecords(socket, "8281000000002b");
+
+                assertThat(readMessage(socket)).isEqualTo("2b");
+            }
+        }
+    }
+
+    @Test
     void echoesFrameInSameRecordAsUpgradeRequest() throws IOException {
         byte[] frame = HexFormat.of().parseHex("8281000000002a");
         try (Socket socket =
@@ -186,6 +204,45 @@ class WebSocketServerTest {
 
             assertThat(List.of(response.read(), response.read(), response.read()))
                     .containsExactly(0x82, 1, 0x2a);
+        }
+    }
+
+    /** Each string is a record. The record 8281000000002a looks like a whole message, but continues a frame. */
+    @ParameterizedTest
+    @CsvSource({
+        "828800000000 8281000000002a 2b, 8281000000002a2b",
+        "82fe007f00000000 PADDING 8281000000002a, PADDING8281000000002a",
+        "028100000000aa 808800000000 8281000000002a 2b, aa8281000000002a2b",
+        "8a8700000000 8281000000002a 8281000000002b, 2b"
+    })
+    void keepsPartOfFrameThatResemblesMessage(String records, String expectedPayload) throws Exception {
+        String padding = "00".repeat(120);
+        try (Socket socket = openAuthenticatedSocket()) {
+            sendSeparateRecords(socket, records.replace("PADDING", padding).split(" ", -1));
+
+            assertThat(readMessage(socket)).isEqualTo(expectedPayload.replace("PADDING", padding));
+            sendSeparateRecords(socket, "828501020304" + "0102030411");
+            assertThat(readMessage(socket)).isEqualTo("0000000010");
+        }
+    }
+
+    @Test
+    void refusesWholeMessageBetweenFragments() throws Exception {
+        try (Socket socket = openAuthenticatedSocket()) {
+            sendSeparateRecords(socket, "028100000000aa", "8281000000002a");
+
+            ServerFrame frame = ServerFrame.parseFrom(HexFormat.of().parseHex(readMessage(socket)));
+
+            assertThat(frame.getDisconnect().getCode()).isEqualTo(Disconnect.Code.MALFORMED_REQUEST);
+        }
+    }
+
+    @Test
+    void endsSessionAtCloseNotifyOfIdleClient() throws Exception {
+        try (Socket socket = openAuthenticatedSocket()) {
+            socket.shutdownOutput();
+
+            assertThat(closedConnections.take()).isSameAs(openedConnections.take());
         }
     }
 
@@ -423,6 +480,31 @@ class WebSocketServerTest {
         assertThat(ServerFrame.parseFrom(receivedFrames.take()).getDisconnect().getCode())
                 .isEqualTo(expectedCode);
         assertThat(closedConnections.take()).isSameAs(openedConnections.take());
+    }
+
+    private Socket openAuthenticatedSocket() throws Exception {
+        Socket socket = sendUpgradeRequest();
+        socket.setTcpNoDelay(true);
+        readUpgradeResponse(socket);
+        sendSeparateRecords(socket, "82810000000001");
+        assertThat(readMessage(socket)).isEqualTo("01");
+        return socket;
+    }
+
+    /** The server usually reads each record by itself. Its answers must be the same if it does not. */
+    private static void sendSeparateRecords(Socket socket, String... hexRecords) throws Exception {
+        for (String hexRecord : hexRecords) {
+            socket.getOutputStream().write(HexFormat.of().parseHex(hexRecord));
+            Thread.sleep(READ_SEPARATION_MILLIS);
+        }
+    }
+
+    /** Returns the payload of the next binary message in hexadecimal. It must be shorter than 64 KiB. */
+    private static String readMessage(Socket socket) throws IOException {
+        var input = new DataInputStream(socket.getInputStream());
+        assertThat(input.readUnsignedByte()).isEqualTo(0x82);
+        int length = input.readUnsignedByte();
+        return HexFormat.of().formatHex(input.readNBytes(length == 126 ? input.readUnsignedShort() : length));
     }
 
     private Socket sendUpgradeRequest() throws IOException {
