@@ -63,6 +63,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 
 - [Fan-out from gateways to players](design/fan-out.md)
 - [The gateway's event loop](design/gateway-loop.md)
+- [Fewer and cheaper frames](design/fewer-frames.md)
 - [The gateway's heap and its collections](design/gateway-memory.md)
 - [Limits that belong to the player](design/gateway-limits.md)
 - [TLS handshakes in a burst](design/handshakes.md)

@@ -27,6 +27,7 @@ fix queued each container change for each viewer, and covered neither blocks nor
 
 **Entities** that are stored in chunks need nothing further: crossing a border is an edit of two chunks. To **send distant changes less often** without making
 them stale, a `ChangeLog` must remember the offset of its last change whose edit had another part. A viewer may then hold back any log whose unsent changes are all later.
+[Fewer frames](fewer-frames.md) did not need that.
 
 ## Cost
 

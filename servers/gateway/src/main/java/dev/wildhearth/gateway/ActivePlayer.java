@@ -105,8 +105,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
                     effectReporter == null ? login.minViewPosition() : login.position(),
                     effectReporter,
                     new ViewAllowance(limits == null ? null : limits.getViewBucket(), actor, services.loop()),
-                    sender::requestDelayedFlush,
-                    sender::requestLoadFlush);
+                    sender);
             viewer.addKnownChunks(hello.getKnownChunksList(), login.isFromOtherHistory(), firstFrame);
         }
         var effects = new EditEffects(services.views(), viewer, effectReporter);
@@ -121,7 +120,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
                 effects,
                 onRefused);
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
-        presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
+        presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDistantFlush);
         presence.startAppearance(
                 login.player()::getPublicState, sender.getFeatures().contains(Feature.APPEARANCE));
         queries = new QueryWindow(services.queries(), sender, limits);

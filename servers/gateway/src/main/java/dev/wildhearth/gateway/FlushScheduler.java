@@ -5,39 +5,47 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each connection writes to its socket. It works in rounds, which are paced so that the I/O threads wake
  * up once for many frames. A reply leaves in the next round, and takes all waiting changes with it. Otherwise a
- * connection is flushed one flush delay after the commit of its first unsent change.
+ * connection is flushed once the {@link FlushDelay} of any unsent change has passed since its commit.
  *
  * <p>A round flushes a bounded number of those, and none while their I/O thread is behind. Overload therefore delays
  * changes, which makes frames fewer and larger, and does not delay replies.
  */
 final class FlushScheduler {
 
-    private static final int MAX_FLUSHES_PER_QUEUE_AND_ROUND = 256;
+    private static final int MAX_DELAYED_FLUSHES_PER_ROUND = 256;
 
     /** Such a flush moves a view or adds snapshots, which takes tens of microseconds. */
     private static final int MAX_LOAD_FLUSHES_PER_ROUND = 32;
 
-    /** Keeps the loop from spinning on a saturated I/O thread if the round interval is zero. */
-    private static final long MIN_WAIT_NANOS = Duration.ofMillis(1).toNanos();
+    /** The unit of deadlines. */
+    private static final long TICK_NANOS = Duration.ofMillis(1).toNanos();
 
-    /** {@code sender} is still waiting for this entry only if its {@code delayStartNanos} equals {@code startNanos}. */
-    private record DelayedFlush(FrameSender sender, long startNanos) {}
+    /** Twice the longest flush delay. */
+    private static final int WHEEL_TICKS = 2048;
+
+    /** The {@code flushTick} of a sender that has no delayed flush. */
+    static final long NO_TICK = Long.MAX_VALUE;
 
     private final EventLoop loop;
     private final FlushDelay delay;
     private final CommitClock commitClock;
     private final long roundIntervalNanos;
     private final Pacer roundPacer;
+    private final SenderPrefetcher prefetcher = new SenderPrefetcher();
     private final ArrayDeque<FrameSender> immediateSenders = new ArrayDeque<>();
 
-    /** These delays start in the past, so in one queue they would wait behind later deadlines. */
-    private final FlushQueue backdatedFlushes = new FlushQueue();
+    /** An element is obsolete unless its deadline is the sender's {@code flushTick}. */
+    private final DeadlineWheel<FrameSender> delayedSenders = new DeadlineWheel<>(WHEEL_TICKS);
 
-    private final FlushQueue otherFlushes = new FlushQueue();
+    /** A round follows by this tick, through {@code timer} if that is set. */
+    private long roundTick = NO_TICK;
+
+    private EventLoop.@Nullable Timer timer;
 
     /** The time of the input that the loop is processing, or 0 if it has not been read. */
     private long inputNanos;
@@ -60,6 +68,7 @@ final class FlushScheduler {
 
     /** Flushes all senders that have replies, and then some of those that only load their views. */
     private void flushImmediateSenders(long nowNanos) {
+        prefetcher.prefetchSenders(immediateSenders, FrameSender::hasUrgentReplies);
         for (int count = immediateSenders.size(); count > 0; count--) {
             if (immediateSenders.getFirst().hasUrgentReplies()) {
                 flushFirstImmediateSender(nowNanos);
@@ -82,15 +91,22 @@ final class FlushScheduler {
     }
 
     void requestDelayedFlush(FrameSender sender) {
-        if (sender.delayStartNanos != 0) {
-            return;
-        }
+        scheduleFlush(sender, delay.getNearDelayNanos());
+    }
+
+    void requestDistantFlush(FrameSender sender) {
+        scheduleFlush(sender, delay.getDistantDelayNanos());
+    }
+
+    private void scheduleFlush(FrameSender sender, long delayNanos) {
+        long nowNanos = getInputNanos();
         long commitNanos = commitClock.getDeltaCommitNanos();
-        if (commitNanos == 0) {
-            otherFlushes.addSender(sender, getInputNanos());
-        } else {
-            // The changes of a lagging store still share frames.
-            backdatedFlushes.addSender(sender, Math.max(commitNanos, getInputNanos() - delay.getDelayNanos() / 2));
+        // The changes of a lagging store still share frames.
+        long startNanos = commitNanos == 0 ? nowNanos : Math.max(commitNanos, nowNanos - delayNanos / 2);
+        long tick = (startNanos + delayNanos) / TICK_NANOS;
+        if (tick < sender.flushTick) {
+            sender.flushTick = delayedSenders.addElement(sender, tick);
+            scheduleRound(tick, nowNanos);
         }
     }
 
@@ -106,55 +122,58 @@ final class FlushScheduler {
     private void runRound() {
         long nowNanos = loop.getMonotonicNanos();
         flushImmediateSenders(nowNanos);
+        flushDueSenders(nowNanos);
+    }
 
-        otherFlushes.flushDueSenders(nowNanos);
-        backdatedFlushes.flushDueSenders(nowNanos);
+    private void flushDueSenders(long nowNanos) {
+        if (timer == null) {
+            roundTick = NO_TICK;
+        }
+        long nowTick = nowNanos / TICK_NANOS;
+        int remainingCount = MAX_DELAYED_FLUSHES_PER_ROUND;
+        long prefetchedTick = NO_TICK;
+        while (!delayedSenders.isEmpty()) {
+            long tick = delayedSenders.getFirstDeadline();
+            FrameSender sender = delayedSenders.getFirst();
+            boolean isDue = sender.flushTick == tick;
+            if (isDue && (tick > nowTick || remainingCount-- == 0 || sender.isWriterSaturated())) {
+                // The next tick keeps the loop from spinning on a saturated I/O thread if the round interval is zero.
+                scheduleRound(Math.max(tick, nowTick + 1), nowNanos);
+                return;
+            }
+            if (isDue && tick != prefetchedTick) {
+                prefetchedTick = tick;
+                prefetcher.prefetchSenders(delayedSenders.getFirstElements(), other -> other.flushTick == tick);
+            }
+            delayedSenders.removeFirst();
+            if (isDue) {
+                flushSender(sender, nowNanos);
+            }
+        }
     }
 
     private static void flushSender(FrameSender sender, long nowNanos) {
-        sender.delayStartNanos = 0;
+        sender.flushTick = NO_TICK;
         sender.flush(nowNanos);
     }
 
-    /** Delayed flushes in the order of their requests. A round or the timer is scheduled while it is not empty. */
-    private final class FlushQueue {
-        private final ArrayDeque<DelayedFlush> flushes = new ArrayDeque<>();
-        private boolean isTimerScheduled;
-
-        void addSender(FrameSender sender, long startNanos) {
-            if (flushes.isEmpty()) {
-                scheduleRound(startNanos + delay.getDelayNanos() - getInputNanos());
-            }
-            sender.delayStartNanos = startNanos;
-            flushes.addLast(new DelayedFlush(sender, startNanos));
+    private void scheduleRound(long tick, long nowNanos) {
+        if (tick >= roundTick) {
+            return;
         }
-
-        void flushDueSenders(long nowNanos) {
-            int remainingCount = MAX_FLUSHES_PER_QUEUE_AND_ROUND;
-            while (!flushes.isEmpty()) {
-                DelayedFlush next = flushes.getFirst();
-                if (next.sender().delayStartNanos == next.startNanos()) {
-                    long waitNanos = next.startNanos() + delay.getDelayNanos() - nowNanos;
-                    if (waitNanos > 0 || remainingCount-- == 0 || next.sender().isWriterSaturated()) {
-                        scheduleRound(Math.max(waitNanos, MIN_WAIT_NANOS));
-                        return;
-                    }
-                    flushSender(next.sender(), nowNanos);
-                }
-                flushes.removeFirst();
-            }
+        roundTick = tick;
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
         }
-
-        private void scheduleRound(long waitNanos) {
-            if (waitNanos <= roundIntervalNanos) {
+        long waitNanos = tick * TICK_NANOS - nowNanos;
+        if (waitNanos <= roundIntervalNanos) {
+            roundPacer.requestRun();
+        } else {
+            timer = loop.schedule(Duration.ofNanos(waitNanos), () -> {
+                timer = null;
                 roundPacer.requestRun();
-            } else if (!isTimerScheduled) {
-                isTimerScheduled = true;
-                loop.schedule(Duration.ofNanos(waitNanos), () -> {
-                    isTimerScheduled = false;
-                    roundPacer.requestRun();
-                });
-            }
+            });
         }
     }
 }

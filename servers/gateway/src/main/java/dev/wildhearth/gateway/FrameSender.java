@@ -2,6 +2,7 @@ package dev.wildhearth.gateway;
 
 import dev.wildhearth.gateway.link.LinkPacer;
 import dev.wildhearth.gateway.presence.PlayerPresence;
+import dev.wildhearth.gateway.view.FlushRequester;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.protocol.Disconnect;
@@ -13,15 +14,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and sends one connection's frames, and keeps its cursor. */
-final class FrameSender {
+final class FrameSender implements FlushRequester {
     /** Nearby players are omitted while more than this is queued. */
     private static final int MAX_QUEUED_BYTES_FOR_PRESENCE = 16 << 10;
 
     /** Well below the unread replies that end a connection. */
     private static final int MAX_QUEUED_BYTES_FOR_MESSAGES = 512 << 10;
 
-    /** When the delayed flush was requested, or 0. Owned by {@link FlushScheduler}, like the next field. */
-    long delayStartNanos;
+    /** The deadline of the delayed flush. Owned by {@link FlushScheduler}, like the next field. */
+    long flushTick = FlushScheduler.NO_TICK;
 
     boolean isImmediateFlushRequested;
 
@@ -139,15 +140,27 @@ final class FrameSender {
         services.flushScheduler().requestImmediateFlush(this);
     }
 
-    void requestDelayedFlush() {
+    @Override
+    public void requestDelayedFlush() {
         services.flushScheduler().requestDelayedFlush(this);
     }
 
+    @Override
+    public void requestDistantFlush() {
+        services.flushScheduler().requestDistantFlush(this);
+    }
+
     /** While the I/O thread is behind, chunks wait for the delayed flush, so that they do not delay replies. */
-    void requestLoadFlush() {
+    @Override
+    public void requestLoadFlush() {
         if (!isWriterSaturated()) {
             requestImmediateFlush();
         }
+    }
+
+    @Override
+    public int prefetchDeadline() {
+        return (int) flushTick;
     }
 
     boolean hasUrgentReplies() {
@@ -156,6 +169,19 @@ final class FrameSender {
 
     boolean isWriterSaturated() {
         return connection.isWriterSaturated();
+    }
+
+    /** See {@link SenderPrefetcher}. */
+    long prefetchViews() {
+        return link.getSentBytes()
+                + connection.getQueuedBytes()
+                + (viewer == null ? 0 : viewer.prefetchViews())
+                + (presence == null ? 0 : presence.prefetchView());
+    }
+
+    /** Continues the chains of references that {@link #prefetchViews} has loaded. */
+    long prefetchChanges() {
+        return viewer == null ? 0 : viewer.prefetchChanges();
     }
 
     void flush(long nowNanos) {

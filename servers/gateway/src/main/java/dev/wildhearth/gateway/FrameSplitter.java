@@ -1,7 +1,6 @@
 package dev.wildhearth.gateway;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.protocol.Fragment;
 import dev.wildhearth.protocol.ServerFrame;
@@ -55,15 +54,18 @@ record FrameSplitter(int maxFrameBytes, boolean acceptsFragments) {
             sink.accept(encoding, endOffset - startOffset);
             return;
         }
+        FrameBuilder scratch = frame.getScratchBuilder();
         int maxDataBytes = maxFrameBytes - FRAGMENT_OVERHEAD_BYTES;
         for (int offset = startOffset; offset < endOffset; offset += maxDataBytes) {
             int dataBytes = Math.min(maxDataBytes, endOffset - offset);
-            Fragment.Builder fragment = Fragment.newBuilder()
-                    .setData(UnsafeByteOperations.unsafeWrap(encoding, offset, dataBytes))
-                    .setIsLast(offset + dataBytes == endOffset);
-            byte[] message =
-                    ServerFrame.newBuilder().setFragment(fragment).build().toByteArray();
-            sink.accept(message, message.length);
+            int contentOffset = scratch.startMessage(ServerFrame.FRAGMENT_FIELD_NUMBER);
+            scratch.appendField(Fragment.DATA_FIELD_NUMBER, encoding, offset, dataBytes);
+            if (offset + dataBytes == endOffset) {
+                scratch.appendVarint(Fragment.IS_LAST_FIELD_NUMBER, 1);
+            }
+            scratch.finishMessageUnlessEmpty(contentOffset);
+            sink.accept(scratch.getBuffer(), scratch.getSizeBytes());
+            scratch.clear();
         }
     }
 

@@ -73,8 +73,8 @@ public final class Gateway implements Server {
         var commitClock = new CommitClock();
         var router = new RequestRouter(
                 context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers);
-        new RoundTripMonitor(context, placement, router.getDeadlineClock(), flushDelay::recordRoundTrip).start();
-        var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos);
+        new DeadlineClockSynchronizer(context, placement, router.getDeadlineClock()).start();
+        var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos, flushDelay);
         var players = new PlayerRegistry(loop, settings);
         var admissionLimit = new AdmissionLimit(
                 settings.maxAdmissionDelay(),
@@ -112,7 +112,7 @@ public final class Gateway implements Server {
         });
         loop.scheduleRepeating(REPORT_PERIOD, () -> {
             if (getState() == State.SERVING) {
-                Congestion congestion = settings.shedLoad() ? flushDelay.getCongestion() : Congestion.NONE;
+                Congestion congestion = settings.shedLoad() ? load.getCongestion() : Congestion.NONE;
                 services.mover().reportPlayers(congestion, getHandshakeLimit().hasBacklog(), placement::sendReport);
             }
         });

@@ -1,19 +1,38 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.QueueDelay;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** Measures this gateway's {@link QueueDelay}: how long a task waits for the event loop, plus the transport's queues. */
+/**
+ * Measures this gateway's queueing delay: how long a task waits for the event loop, plus the transport's queues. Its
+ * minimum, the {@link QueueDelay}, shows overload. Its mean rises earlier, and sets the {@link FlushDelay}.
+ */
 final class LoadMonitor {
     private static final long SAMPLE_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
 
     /** Samples are scheduled this far ahead, or a growing queue would be measured ever more rarely. */
     private static final long SAMPLE_HORIZON_NANOS = 4 * QueueDelay.TARGET_NANOS;
 
+    /** Congestion begins when the mean delay exceeds this, and ends when it is below half of it. */
+    static final long CONGESTION_THRESHOLD_NANOS = Duration.ofMillis(16).toNanos();
+
+    /** The time constant of the mean's exponential smoothing, in samples: 4 s. */
+    private static final int MEAN_SAMPLE_COUNT = 200;
+
+    /** Limits what one long pause adds to the mean. */
+    private static final long MAX_SAMPLE_NANOS = QueueDelay.TARGET_NANOS;
+
+    /** Congestion recedes after this many consecutive samples below its threshold: about half a second. */
+    private static final int RECEDING_SAMPLE_COUNT = 24;
+
     private final EventLoop loop;
+    private final FlushDelay flushDelay;
+    private final Metrics.Gauge meanGauge;
     private final QueueDelay queueDelay;
     private final LongSupplier workerDelayNanos;
 
@@ -22,8 +41,14 @@ final class LoadMonitor {
 
     private long lastDueNanos;
     private long lastSampleDelayNanos;
+    private long meanDelayNanos;
+    private long lowSampleCount;
+    private boolean isCongested;
 
-    LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos) {
+    LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos, FlushDelay flushDelay) {
+        this.flushDelay = flushDelay;
+        meanGauge = metrics.getGauge(
+                "gateway_mean_queue_delay_microseconds", "Mean queueing delay of the last seconds; it shows load");
         this.loop = loop;
         this.workerDelayNanos = workerDelayNanos;
         queueDelay = new QueueDelay(metrics.getGauge(
@@ -37,6 +62,13 @@ final class LoadMonitor {
 
     long getLastSampleDelayNanos() {
         return lastSampleDelayNanos;
+    }
+
+    Congestion getCongestion() {
+        if (!isCongested) {
+            return Congestion.NONE;
+        }
+        return lowSampleCount >= RECEDING_SAMPLE_COUNT ? Congestion.RECEDING : Congestion.PERSISTENT;
     }
 
     /** Adds the delay of the median worker, so that one overloaded town does not count. */
@@ -60,6 +92,11 @@ final class LoadMonitor {
         long nowNanos = loop.getMonotonicNanos();
         lastSampleDelayNanos = Math.max(0, nowNanos - dueNanos) + transportDelayNanos;
         queueDelay.recordDelay(lastSampleDelayNanos, nowNanos);
+        lowSampleCount = lastSampleDelayNanos > CONGESTION_THRESHOLD_NANOS ? 0 : lowSampleCount + 1;
+        meanDelayNanos += (Math.min(lastSampleDelayNanos, MAX_SAMPLE_NANOS) - meanDelayNanos) / MEAN_SAMPLE_COUNT;
+        isCongested = meanDelayNanos > (isCongested ? CONGESTION_THRESHOLD_NANOS / 2 : CONGESTION_THRESHOLD_NANOS);
+        meanGauge.set(TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
+        flushDelay.applyQueueDelay(meanDelayNanos);
         transportDelayNanos = 0;
         scheduleSamples(nowNanos);
     }

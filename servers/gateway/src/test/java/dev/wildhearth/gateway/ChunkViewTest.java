@@ -112,6 +112,40 @@ class ChunkViewTest {
     }
 
     @Test
+    void sendsRowAheadOfWalkingPlayerWithoutWaitingForStore() {
+        TestClient client = fixture.logIn("1");
+        FakeViewSource store = fixture.viewSources.getFirst();
+        client.moveTo(offsetSpawn(16));
+        fixture.runMillis(500);
+        assertThat(store.chunkSnapshotCount).isEqualTo(TestClient.VIEW_CHUNK_COUNT + 10);
+        fixture.log.setBlock(offsetSpawn(64), 5);
+        fixture.runMillis(500);
+        assertThat(client.chunks).hasSize(TestClient.VIEW_CHUNK_COUNT + 5);
+
+        client.moveTo(offsetSpawn(32));
+        fixture.runMillis(3);
+
+        assertThat(client.chunks).hasSize(TestClient.VIEW_CHUNK_COUNT + 10);
+        client.assertChunkIsCurrent(offsetSpawn(64).getChunkId());
+        client.closeConnection();
+        fixture.runMillis(100);
+        assertThat(store.getSubscriptionCount()).isZero();
+    }
+
+    @Test
+    void prefetchesNothingForPlayerWhoReturnsToKnownTerrain() {
+        TestClient client = fixture.logIn("1");
+        client.moveTo(offsetSpawn(16));
+        fixture.runMillis(1000);
+        int snapshotCount = fixture.viewSources.getFirst().chunkSnapshotCount;
+
+        client.moveTo(SPAWN);
+        fixture.runMillis(1000);
+
+        assertThat(fixture.viewSources.getFirst().chunkSnapshotCount).isEqualTo(snapshotCount);
+    }
+
+    @Test
     void releasesChunksAfterTeleportAndLogout() {
         TestClient client = fixture.logIn("1 teleport");
 

@@ -3,9 +3,6 @@ package dev.wildhearth.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
-import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,7 +53,6 @@ class CongestionReportTest {
     }
 
     private void runWithQueue(int queueMillis, int durationMillis) {
-        fixture.simulation.getNetwork().setIngressDelay(new NodeId(Role.GATEWAY, 0), Duration.ofMillis(queueMillis));
-        fixture.runMillis(durationMillis);
+        fixture.runWithStalls(2L * queueMillis, durationMillis);
     }
 }

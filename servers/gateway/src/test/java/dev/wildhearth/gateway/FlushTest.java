@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.world.Mutation;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -72,35 +71,13 @@ class FlushTest {
     }
 
     @Test
-    void sendsFewerFramesOnlyWhileNetworkHasStandingQueue() {
+    void delaysNearChangesOnlyDuringCongestion() {
         assertThat(countDeltasInOneSecond()).isBetween(16, 20);
 
-        setNetworkDelayMicros(10_000);
-        fixture.runMillis(7000);
+        fixture.runWithStalls(100, 7000);
         assertThat(countDeltasInOneSecond()).isBetween(6, 8);
 
-        setNetworkDelayMicros(200);
         fixture.runMillis(6000);
-        assertThat(countDeltasInOneSecond()).isBetween(16, 20);
-    }
-
-    @Test
-    void sendsFewerFramesSoonUnderSevereQueueing() {
-        fixture.runMillis(500);
-
-        setNetworkDelayMicros(25_000);
-        fixture.runMillis(1000);
-
-        assertThat(countDeltasInOneSecond()).isBetween(6, 8);
-    }
-
-    @Test
-    void keepsFlushDelayAfterBriefQueue() {
-        fixture.runMillis(500);
-        setNetworkDelayMicros(10_000);
-        fixture.runMillis(4000);
-        setNetworkDelayMicros(200);
-
         assertThat(countDeltasInOneSecond()).isBetween(16, 20);
     }
 
@@ -124,10 +101,5 @@ class FlushTest {
             fixture.runMillis(5);
         }
         return client.received.getChunkDeltasCount();
-    }
-
-    private void setNetworkDelayMicros(long delayMicros) {
-        Duration delay = Duration.ofNanos(1000 * delayMicros);
-        fixture.simulation.getNetwork().setDelay(delay, delay.plusNanos(1000));
     }
 }

@@ -9,6 +9,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
@@ -96,6 +97,17 @@ final class GatewayFixture {
 
     void runMillis(long durationMillis) {
         simulation.runFor(Duration.ofMillis(durationMillis));
+    }
+
+    /** Runs while gateway 0 stalls for {@code stallMillis} at a time, so that its tasks wait half as long on average. */
+    void runWithStalls(long stallMillis, long durationMillis) {
+        SimulatedNode gateway = simulation.getNode(getGatewayId(0));
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += stallMillis + 1) {
+            gateway.pause();
+            runMillis(stallMillis);
+            gateway.resume();
+            runMillis(1);
+        }
     }
 
     private PlayerIdentity verifyToken(String token) throws InvalidTokenException {

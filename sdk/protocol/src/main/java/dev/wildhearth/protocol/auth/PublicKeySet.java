@@ -28,6 +28,10 @@ public final class PublicKeySet {
     private record UsableKey(JWK description, PublicKey publicKey, List<JWSAlgorithm> algorithms) {}
 
     private final List<UsableKey> keys = new ArrayList<>();
+
+    /** Those of {@code keys}. A gateway searches them for each connection once a second. */
+    private final List<PublicKey> usablePublicKeys = new ArrayList<>();
+
     private final List<String> skippedKeyReasons = new ArrayList<>();
 
     private PublicKeySet() {}
@@ -46,6 +50,7 @@ public final class PublicKeySet {
             }
             try {
                 keySet.keys.add(parseKey(fields));
+                keySet.usablePublicKeys.add(keySet.keys.getLast().publicKey());
             } catch (ParseException | JOSEException | RuntimeException e) {
                 keySet.skippedKeyReasons.add(
                         "index=%d kid=%s reason=%s".formatted(index, fields.get("kid"), e.getMessage()));
@@ -69,7 +74,7 @@ public final class PublicKeySet {
     }
 
     boolean containsKeys(List<PublicKey> publicKeys) {
-        return keys.stream().map(UsableKey::publicKey).toList().containsAll(publicKeys);
+        return usablePublicKeys.containsAll(publicKeys);
     }
 
     private static UsableKey parseKey(Map<String, Object> fields) throws ParseException, JOSEException {

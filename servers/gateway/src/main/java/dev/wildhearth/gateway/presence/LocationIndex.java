@@ -35,8 +35,10 @@ final class LocationIndex {
     /** By slot, while one viewer selects its players: the index in that viewer's previous selection, or -1. */
     final IntArrayList shownIndexes = new IntArrayList();
 
-    /** Scratch space of the viewer that is selecting its players. */
+    /** Scratch space of the viewer that is selecting its players, like the next field. */
     final LongArrayList candidates = new LongArrayList();
+
+    final LongArrayList previousRows = new LongArrayList();
 
     private final Long2ObjectMap<Entry> entriesById = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<IntArrayList> slotsByArea = new Long2ObjectOpenHashMap<>();

@@ -93,6 +93,11 @@ final class NearbyPlayerView {
         frame.finishMessageUnlessEmpty(messageOffset);
     }
 
+    /** Loads the first and the last row into the processor's cache. The result is meaningless. */
+    long prefetchRows() {
+        return rows.length == 0 ? 0 : rows[0] + rows[rows.length - 1];
+    }
+
     void close() {
         replaceAreas(new LongArrayList());
     }
@@ -114,14 +119,19 @@ final class NearbyPlayerView {
     }
 
     private void replaceShownPlayers(FrameBuilder frame, long viewerId, long viewerPosition) {
-        long[] previousRows = rows;
-        for (int row = 0; row < previousRows.length; row += COLUMN_COUNT) {
+        int previousLength = rows.length;
+        index.previousRows.clear();
+        index.previousRows.addElements(0, rows);
+        long[] previousRows = index.previousRows.elements();
+        for (int row = 0; row < previousLength; row += COLUMN_COUNT) {
             if (previousRows[row + SLOT_COLUMN] != NO_SLOT) {
                 index.shownIndexes.set((int) previousRows[row + SLOT_COLUMN], row);
             }
         }
         LongArrayList selection = selectPlayers(viewerId, viewerPosition);
-        rows = new long[selection.size() * COLUMN_COUNT];
+        if (rows.length != selection.size() * COLUMN_COUNT) {
+            rows = new long[selection.size() * COLUMN_COUNT];
+        }
         for (int row = 0; row < rows.length; row += COLUMN_COUNT) {
             int slot = (int) selection.getLong(row / COLUMN_COUNT);
             int previousRow = index.shownIndexes.set(slot, -1);
@@ -132,7 +142,7 @@ final class NearbyPlayerView {
             rows[row + SENT_APPEARANCE_COLUMN] =
                     previousRow < 0 ? 0 : previousRows[previousRow + SENT_APPEARANCE_COLUMN];
         }
-        for (int row = 0; row < previousRows.length; row += COLUMN_COUNT) {
+        for (int row = 0; row < previousLength; row += COLUMN_COUNT) {
             int slot = (int) previousRows[row + SLOT_COLUMN];
             if (slot != NO_SLOT && index.shownIndexes.set(slot, -1) >= 0) {
                 frame.appendVarint(NearbyPlayers.REMOVED_PLAYER_IDS_FIELD_NUMBER, previousRows[row + PLAYER_ID_COLUMN]);

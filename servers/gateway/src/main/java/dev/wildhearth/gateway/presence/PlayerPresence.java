@@ -64,6 +64,11 @@ public final class PlayerPresence {
         }
     }
 
+    /** Loads what {@link #writeUpdate} reads into the processor's cache. The result is meaningless. */
+    public long prefetchView() {
+        return isUpdateDue && view != null ? view.prefetchRows() : 0;
+    }
+
     long getPlayerId() {
         return playerId;
     }
@@ -80,8 +85,10 @@ public final class PlayerPresence {
     @Nullable
     PlayerLocation pollMove() {
         byte[] currentState = publicStateSource.get();
-        if (!Arrays.equals(currentState, publicState)) {
-            publicState = currentState;
+        boolean hasNewState = !Arrays.equals(currentState, publicState);
+        // Even an equal array is kept, because the next comparison of identical arrays reads neither.
+        publicState = currentState;
+        if (hasNewState) {
             encodeAppearance();
         }
         boolean isChanged = hasMoved && isVisible;

@@ -27,6 +27,8 @@ final class ChangeLog<T> {
     private record Attachment(long offset, byte[] fields) {}
 
     private final T subject;
+    private final int chunkX;
+    private final int chunkZ;
 
     /** The first {@code currentReaderCount} elements are the readers that have read everything. */
     @SuppressWarnings("unchecked")
@@ -53,8 +55,24 @@ final class ChangeLog<T> {
 
     private int attachmentBytes;
 
+    /** Keeps the compiler from removing the reads that only load the processor's cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
+
+    /** Creates a log whose changes are never distant. */
     ChangeLog(T subject) {
+        this(subject, 0, 0);
+    }
+
+    ChangeLog(T subject, int chunkX, int chunkZ) {
         this.subject = subject;
+        this.chunkX = chunkX;
+        this.chunkZ = chunkZ;
+    }
+
+    /** Returns the larger of the two coordinate differences, in chunks. */
+    int computeDistance(int centerX, int centerZ) {
+        return Math.max(Math.abs(chunkX - centerX), Math.abs(chunkZ - centerZ));
     }
 
     T getSubject() {
@@ -147,7 +165,16 @@ final class ChangeLog<T> {
         return true;
     }
 
+    /** Loads the arrays into the processor's cache. The result is meaningless. */
+    int prefetchArrays() {
+        return buffer.length + currentReaders.length;
+    }
+
     private void notifyReaders() {
+        // Without unpredictable branches, the cache misses of all readers overlap.
+        for (int index = 0; index < currentReaderCount; index++) {
+            prefetchSum += requireNonNull(currentReaders[index]).prefetchNotification();
+        }
         for (int index = 0; index < currentReaderCount; index++) {
             requireNonNull(currentReaders[index]).onFirstChange(this, startOffset + size);
             currentReaders[index] = null;

@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** One connection's progress in many {@link ChangeLog}s. It has state only for those with unsent changes. */
 final class ChangeReader<T> {
     private static final int INITIAL_CAPACITY = 4;
+    private static final int MAX_PREFETCHED_LOG_COUNT = 8;
+
+    /** The changes of a chunk that is farther from the center along either axis are distant. */
+    private static final int NEAR_RADIUS_CHUNKS = 2;
 
     private final int frameFieldNumber;
-    private final Runnable flushRequester;
+    private final FlushRequester flushRequester;
     private final Consumer<T> onChangesLost;
 
     /** The first {@code changedCount} elements are in use. Lists would cost two more cache misses per change. */
@@ -23,11 +27,24 @@ final class ChangeReader<T> {
 
     private int changedCount;
 
+    /** Whether a near change has requested a flush since the last one. */
+    private boolean hasNearChange;
+
+    /** Without a call of {@link #setCenter}, these equal the coordinates of every log that is not a chunk's. */
+    private int centerX;
+
+    private int centerZ;
+
     /** {@code onChangesLost} receives each subject that needs a snapshot, and whose log is no longer subscribed. */
-    ChangeReader(int frameFieldNumber, Runnable flushRequester, Consumer<T> onChangesLost) {
+    ChangeReader(int frameFieldNumber, FlushRequester flushRequester, Consumer<T> onChangesLost) {
         this.frameFieldNumber = frameFieldNumber;
         this.flushRequester = flushRequester;
         this.onChangesLost = onChangesLost;
+    }
+
+    void setCenter(int chunkX, int chunkZ) {
+        centerX = chunkX;
+        centerZ = chunkZ;
     }
 
     /** Starts at the end of {@code log}. Callers write a snapshot in the same step, so no change can overtake it. */
@@ -52,10 +69,35 @@ final class ChangeReader<T> {
         return changedCount > 0;
     }
 
+    /** Loads the arrays into the processor's cache. The result is meaningless. */
+    int prefetchArrays() {
+        return changedLogs.length + offsets.length;
+    }
+
+    /** Like {@link #prefetchArrays}, for the first changed logs. A crowd's many logs are in the cache already. */
+    int prefetchLogs() {
+        int sum = 0;
+        for (int index = 0; index < Math.min(changedCount, MAX_PREFETCHED_LOG_COUNT); index++) {
+            sum += requireNonNull(changedLogs[index]).prefetchArrays();
+        }
+        return sum;
+    }
+
+    /** Like {@link #prefetchArrays}, for what {@link #onFirstChange} uses. */
+    int prefetchNotification() {
+        return prefetchArrays() + flushRequester.prefetchDeadline();
+    }
+
     void onFirstChange(ChangeLog<T> log, long offset) {
-        if (changedCount == 0) {
-            flushRequester.run();
-        } else if (changedCount == offsets.length) {
+        if (!hasNearChange) {
+            hasNearChange = log.computeDistance(centerX, centerZ) <= NEAR_RADIUS_CHUNKS;
+            if (hasNearChange) {
+                flushRequester.requestDelayedFlush();
+            } else if (changedCount == 0) {
+                flushRequester.requestDistantFlush();
+            }
+        }
+        if (changedCount == offsets.length) {
             changedLogs = Arrays.copyOf(changedLogs, 2 * changedCount);
             offsets = Arrays.copyOf(offsets, 2 * changedCount);
         }
@@ -71,6 +113,7 @@ final class ChangeReader<T> {
 
     /** Writes all unsent changes, or drops them if {@code isCongested}. */
     void drainChanges(FrameBuilder frame, boolean isCongested) {
+        hasNearChange = false;
         if (isCongested) {
             for (int index = 0; index < changedCount; index++) {
                 finishRead(requireNonNull(changedLogs[index]), false);
@@ -86,6 +129,7 @@ final class ChangeReader<T> {
      * in their logs. Returns false if a log no longer had the changes.
      */
     boolean writeChanges(FrameBuilder frame, long maxBytes) {
+        hasNearChange = false;
         boolean areAllWritten = true;
         int startBytes = frame.getSizeBytes();
         int index = 0;

@@ -94,9 +94,10 @@ final class ChunkCache {
                 && sequencer.getWatermark(entry.chunkId) >= minPosition;
     }
 
-    /** See {@link EditSequencer#isSettled}. */
+    /** See {@link EditSequencer#isSettled}. Returns false before the first event. */
     boolean isSettled(ChunkEntry entry) {
-        return sequencer.isSettled(entry.chunkId, entry.settlePosition);
+        return entry.getBlockVersion() != ChunkEntry.UNKNOWN_VERSION
+                && sequencer.isSettled(entry.chunkId, entry.settlePosition);
     }
 
     @Nullable

@@ -23,7 +23,7 @@ final class ChunkEntry {
     private static final byte[] NO_FIELDS = new byte[0];
 
     final ResourceId chunkId;
-    private final ChangeLog<ChunkEntry> packedLog = new ChangeLog<>(this);
+    private final ChangeLog<ChunkEntry> packedLog;
 
     /** The same changes for clients without packed deltas. Allocated for the first of them. */
     private @Nullable ChangeLog<ChunkEntry> plainLog;
@@ -66,6 +66,7 @@ final class ChunkEntry {
 
     ChunkEntry(ResourceId chunkId) {
         this.chunkId = chunkId;
+        packedLog = new ChangeLog<>(this, chunkId.getChunkX(), chunkId.getChunkZ());
     }
 
     long getVersion() {
@@ -91,7 +92,7 @@ final class ChunkEntry {
             return packedLog;
         }
         if (plainLog == null) {
-            plainLog = new ChangeLog<>(this);
+            plainLog = new ChangeLog<>(this, chunkId.getChunkX(), chunkId.getChunkZ());
         }
         return plainLog;
     }

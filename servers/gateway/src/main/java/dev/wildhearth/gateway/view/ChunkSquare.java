@@ -30,6 +30,10 @@ record ChunkSquare(int centerX, int centerZ, int radius, int worldSideChunks) {
         return new ChunkSquare(centerX, centerZ, radius + marginChunks, worldSideChunks);
     }
 
+    ChunkSquare withOffset(int offsetX, int offsetZ) {
+        return new ChunkSquare(centerX + offsetX, centerZ + offsetZ, radius, worldSideChunks);
+    }
+
     boolean contains(int chunkX, int chunkZ) {
         return chunkX >= getMin(centerX)
                 && chunkX <= getMax(centerX)
@@ -45,6 +49,19 @@ record ChunkSquare(int centerX, int centerZ, int radius, int worldSideChunks) {
         for (int chunkZ = getMin(centerZ); chunkZ <= getMax(centerZ); chunkZ++) {
             for (int chunkX = getMin(centerX); chunkX <= getMax(centerX); chunkX++) {
                 visitor.visitChunk(chunkX, chunkZ);
+            }
+        }
+    }
+
+    /** Like {@link #forEachChunk}, for the chunks that {@code excluded} does not contain. */
+    void forEachChunkOutside(ChunkSquare excluded, Visitor visitor) {
+        for (int chunkZ = getMin(centerZ); chunkZ <= getMax(centerZ); chunkZ++) {
+            for (int chunkX = getMin(centerX); chunkX <= getMax(centerX); chunkX++) {
+                if (excluded.contains(chunkX, chunkZ)) {
+                    chunkX = excluded.getMax(excluded.centerX);
+                } else {
+                    visitor.visitChunk(chunkX, chunkZ);
+                }
             }
         }
     }

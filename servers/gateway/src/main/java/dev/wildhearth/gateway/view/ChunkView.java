@@ -74,6 +74,11 @@ final class ChunkView {
     private BitSet currentCells = new BitSet();
 
     private ChunkSquare view;
+
+    /** The view's last step along each axis, if that was one chunk toward terrain that the client lacked; otherwise 0. */
+    private int headingX;
+
+    private int headingZ;
     private long minPosition;
     private long seenDecisionCount;
 
@@ -85,7 +90,7 @@ final class ChunkView {
             Predicate<ChunkEntry> mayShow,
             ViewAllowance allowance,
             StatusReporter statuses,
-            Runnable flushRequester) {
+            FlushRequester flushRequester) {
         this.statuses = statuses;
         this.allowance = allowance;
         this.service = service;
@@ -99,6 +104,7 @@ final class ChunkView {
                 hasPackedDeltas ? ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER : ServerFrame.CHUNK_DELTAS_FIELD_NUMBER,
                 flushRequester,
                 this::markOutdated);
+        reader.setCenter(view.centerX(), view.centerZ());
         seenDecisionCount = service.getViewHistory().getDecisionCount();
         allocateCells();
     }
@@ -167,6 +173,9 @@ final class ChunkView {
         var upToDateCells = (BitSet) synchronizedCells.clone();
         reader.forEachUnsentSubject(
                 entry -> upToDateCells.clear(getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ())));
+        if (!frontier.hasStalePartitions() && upToDateCells.equals(currentCells)) {
+            return;
+        }
         view.forEachChunk((chunkX, chunkZ) -> {
             int cell = getCell(chunkX, chunkZ);
             boolean isCurrent = upToDateCells.get(cell) && !frontier.isStale(ResourceId.ofChunk(chunkX, chunkZ));
@@ -177,6 +186,10 @@ final class ChunkView {
             }
             currentCells.set(cell, isCurrent);
         });
+    }
+
+    ChangeReader<ChunkEntry> getReader() {
+        return reader;
     }
 
     boolean hasUnsentChanges() {
@@ -194,26 +207,27 @@ final class ChunkView {
         ChunkSquare previouslyRetained = view.withMargin(MARGIN_CHUNKS);
         ChunkSquare previousView = view;
         view = newView;
+        reader.setCenter(view.centerX(), view.centerZ());
         ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
-        previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
+        view.forEachChunkOutside(previousView, (chunkX, chunkZ) -> {
             int cell = getCell(chunkX, chunkZ);
-            if (view.contains(chunkX, chunkZ)) {
-                if (!previousView.contains(chunkX, chunkZ) && clientVersions[cell] != NO_COPY) {
-                    currentCells.set(cell);
-                    statuses.requireChunkReport();
-                }
-                return;
+            if (previouslyRetained.contains(chunkX, chunkZ) && clientVersions[cell] != NO_COPY) {
+                currentCells.set(cell);
+                statuses.requireChunkReport();
             }
+        });
+        previousView.forEachChunkOutside(view, (chunkX, chunkZ) -> {
+            int cell = getCell(chunkX, chunkZ);
             stopDeltas(cell);
-            if (!retained.contains(chunkX, chunkZ)) {
-                unloadChunk(chunkX, chunkZ, frame);
-            } else if (previousView.contains(chunkX, chunkZ) && clientVersions[cell] != NO_COPY) {
+            if (retained.contains(chunkX, chunkZ) && clientVersions[cell] != NO_COPY) {
                 statuses.addRetainedChunk(chunkX, chunkZ);
             }
         });
+        previouslyRetained.forEachChunkOutside(retained, (chunkX, chunkZ) -> unloadChunk(chunkX, chunkZ, frame));
         if (retained.radius() != previouslyRetained.radius()) {
             resizeCells(previouslyRetained, retained);
         }
+        updateHeading(view.centerX() - previousView.centerX(), view.centerZ() - previousView.centerZ());
         areaReporter.writeReport(view, frame);
         return true;
     }
@@ -246,13 +260,21 @@ final class ChunkView {
                 if (isBulkLoad && !cache.hasFetchCapacity() && entry.fetchPeriod == ChunkEntry.NOT_FETCHING) {
                     return;
                 }
-                if (offeredChecksums.containsKey(entry.chunkId.value())) {
-                    cache.fetchContents(entry, allowance);
-                } else {
-                    cache.fetchUnlessCurrent(entry, clientVersions[getCell(chunkX, chunkZ)], allowance);
-                }
+                fetchChunk(entry);
             }
         }
+    }
+
+    /** Fetches the chunks that enter the view next, if the player keeps walking into terrain that the client lacks. */
+    void prefetchChunks() {
+        if ((headingX == 0 && headingZ == 0) || !allowance.hasRemaining()) {
+            return;
+        }
+        view.withOffset(headingX, headingZ).forEachChunkOutside(view, (chunkX, chunkZ) -> {
+            if (entries[getCell(chunkX, chunkZ)] == null && cache.hasFetchCapacity()) {
+                fetchChunk(retainEntry(chunkX, chunkZ));
+            }
+        });
     }
 
     /** Unloads the copies whose versions may now stand for other blocks. Returns false if no decision is new. */
@@ -315,14 +337,40 @@ final class ChunkView {
         }
     }
 
-    private boolean trySynchronize(ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
+    private void updateHeading(int stepX, int stepZ) {
+        if (Math.abs(stepX) > 1 || Math.abs(stepZ) > 1) {
+            headingX = 0;
+            headingZ = 0;
+            return;
+        }
+        if (stepX != 0) {
+            headingX = lacksCopy(view.centerX() + stepX * view.radius(), view.centerZ()) ? stepX : 0;
+        }
+        if (stepZ != 0) {
+            headingZ = lacksCopy(view.centerX(), view.centerZ() + stepZ * view.radius()) ? stepZ : 0;
+        }
+    }
 
+    private boolean lacksCopy(int chunkX, int chunkZ) {
+        return view.contains(chunkX, chunkZ) && clientVersions[getCell(chunkX, chunkZ)] == NO_COPY;
+    }
+
+    private void fetchChunk(ChunkEntry entry) {
+        if (offeredChecksums.containsKey(entry.chunkId.value())) {
+            cache.fetchContents(entry, allowance);
+        } else {
+            int cell = getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ());
+            cache.fetchUnlessCurrent(entry, clientVersions[cell], allowance);
+        }
+    }
+
+    private boolean trySynchronize(ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
         int chunkX = entry.chunkId.getChunkX();
         int chunkZ = entry.chunkId.getChunkZ();
         int cell = getCell(chunkX, chunkZ);
         if (((clientVersions[cell] < 0 || entry.publicData != null) && !budget.hasRemaining())
-                || !cache.hasReached(entry, minPosition)
                 || !cache.isSettled(entry)
+                || !cache.hasReached(entry, minPosition)
                 || !mayShow.test(entry)
                 || !tryCompareOffer(entry, cell)) {
             return false;

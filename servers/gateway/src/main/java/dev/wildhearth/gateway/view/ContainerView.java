@@ -49,7 +49,7 @@ final class ContainerView {
             Predicate<ChunkEntry> mayShow,
             ViewAllowance allowance,
             StatusReporter statuses,
-            Runnable flushRequester) {
+            FlushRequester flushRequester) {
         this.statuses = statuses;
         this.cache = cache;
         this.mayShow = mayShow;

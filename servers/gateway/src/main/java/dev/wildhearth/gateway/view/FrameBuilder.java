@@ -4,6 +4,7 @@ import com.google.protobuf.WireFormat;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ServerFrame;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles one {@link ServerFrame} from encoded pieces, which works because concatenated Protobuf encodings merge. It
@@ -15,7 +16,16 @@ public final class FrameBuilder {
     /** Holds a message while its length grows beyond one byte. */
     private final ByteWriter movedContent = new ByteWriter();
 
+    private @Nullable FrameBuilder scratchBuilder;
     private long position;
+
+    /** Returns a second builder that is reused like this one. The caller must leave it empty. */
+    public FrameBuilder getScratchBuilder() {
+        if (scratchBuilder == null) {
+            scratchBuilder = new FrameBuilder();
+        }
+        return scratchBuilder;
+    }
 
     public void append(ServerFrame fields) {
         byte[] encoding = fields.toByteArray();
@@ -39,6 +49,13 @@ public final class FrameBuilder {
     /** Returns an array that starts with the frame, and is valid until the next change. */
     public byte[] getBuffer() {
         return writer.getBuffer();
+    }
+
+    /** Returns a copy of the contents, and starts a new frame. */
+    byte[] takeBytes() {
+        byte[] bytes = writer.toByteArray();
+        clear();
+        return bytes;
     }
 
     /** Starts a new frame. */

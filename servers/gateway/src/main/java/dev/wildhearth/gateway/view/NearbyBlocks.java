@@ -61,9 +61,10 @@ public final class NearbyBlocks {
 
     /** Returns whether every chunk has arrived, with all changes up to {@code logPosition}. */
     public boolean hasReached(long logPosition) {
-        return isLoaded()
-                && entries.values().stream()
-                        .allMatch(entry -> service.getChunkCache().hasReached(entry, logPosition));
+        return centerChunkId == null
+                || (isLoaded()
+                        && entries.values().stream()
+                                .allMatch(entry -> service.getChunkCache().hasReached(entry, logPosition)));
     }
 
     public int getBlock(BlockPosition position) {

@@ -28,6 +28,7 @@ public final class PlayerEntry {
     /** See {@link EditSequencer#isSettled}. */
     long settlePosition;
 
+    private final FrameBuilder encoder;
     private @Nullable PlayerRecord playerRecord;
     private long position;
     private byte[] publicState = {};
@@ -35,7 +36,9 @@ public final class PlayerEntry {
     /** Every reader has been told which edits up to this one were not saved. */
     private long publishedNumber;
 
-    PlayerEntry(ResourceId resourceId) {
+    /** {@code encoder} is scratch space that all entries share. */
+    PlayerEntry(ResourceId resourceId, FrameBuilder encoder) {
+        this.encoder = encoder;
         this.resourceId = resourceId;
     }
 
@@ -105,21 +108,35 @@ public final class PlayerEntry {
         frame.includePosition(position);
     }
 
+    /** Nearly every edit changes an inventory, so this uses no builders of messages. */
     private void publishChanges(ResourceDelta delta) {
-        PlayerUpdate.Builder changes = PlayerUpdate.newBuilder();
         for (Mutation mutation : delta.mutations()) {
             switch (mutation) {
-                case Mutation.SetSlot slot -> changes.addSlots(WireValues.toSlot(slot.slotIndex(), slot.stack()));
-                case Mutation.SetCustomData data -> addClientData(changes, data.key(), data.value());
+                case Mutation.SetSlot slot ->
+                    WireValues.writeSlot(encoder, PlayerUpdate.SLOTS_FIELD_NUMBER, slot.slotIndex(), slot.stack());
+                case Mutation.SetCustomData data -> {
+                    PlayerUpdate.Builder update = PlayerUpdate.newBuilder();
+                    addClientData(update, data.key(), data.value());
+                    byte[] field = update.build().toByteArray();
+                    encoder.appendRaw(field, 0, field.length);
+                }
                 case Mutation.SetContainer _ -> log.invalidate();
                 default -> {}
             }
         }
-        if (changes.getSlotsCount() > 0 || changes.getDataCount() > 0) {
+        if (encoder.getSizeBytes() > 0) {
             PlayerRecord player = requireNonNull(playerRecord);
-            changes.addAllUnsavedSequenceNumbers(player.listUnsavedNumbersAfter(publishedNumber));
+            for (long number : player.listUnsavedNumbersAfter(publishedNumber)) {
+                encoder.appendVarint(PlayerUpdate.UNSAVED_SEQUENCE_NUMBERS_FIELD_NUMBER, number);
+            }
             publishedNumber = player.getLastSequenceNumber();
-            log.append(createHeader().build().toByteArray(), changes.build().toByteArray(), position);
+            byte[] changes = encoder.takeBytes();
+            encoder.appendVarint(PlayerUpdate.VERSION_FIELD_NUMBER, player.getVersion());
+            encoder.appendVarint(
+                    PlayerUpdate.SLOT_COUNT_FIELD_NUMBER,
+                    player.getInventory().getSpec().slotCount());
+            encoder.appendVarint(PlayerUpdate.LAST_SEQUENCE_NUMBER_FIELD_NUMBER, publishedNumber);
+            log.append(encoder.takeBytes(), changes, position);
         }
     }
 

@@ -34,6 +34,7 @@ public final class ViewService {
     private final ViewMetrics metrics;
     private final SnapshotBudget.Shared snapshotBudget;
     private final LoadScheduler loadScheduler;
+    private final FrameBuilder changeEncoder = new FrameBuilder();
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
 
@@ -59,7 +60,7 @@ public final class ViewService {
     public PlayerEntry subscribePlayer(long playerId, Runnable listener) {
         PlayerEntry entry = playersById.get(playerId);
         if (entry == null) {
-            entry = new PlayerEntry(ResourceId.ofPlayer(playerId));
+            entry = new PlayerEntry(ResourceId.ofPlayer(playerId), changeEncoder);
             playersById.put(playerId, entry);
             // An old copy is harmless: nothing is shown before the record has the connection's own epoch.
             source.subscribe(entry.resourceId, 0);

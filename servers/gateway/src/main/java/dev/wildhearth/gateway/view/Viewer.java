@@ -36,8 +36,7 @@ public final class Viewer {
     private final SnapshotBudget budget;
     private final ViewAllowance allowance;
     private final LoadScheduler loadScheduler;
-    private final Runnable flushRequester;
-    private final Runnable loadFlushRequester;
+    private final FlushRequester flushRequester;
     private boolean isLoadScheduled;
     private boolean loadsWholeView;
     private @Nullable Runnable loadListener;
@@ -59,8 +58,6 @@ public final class Viewer {
      *
      * @param minPosition the log position before which no state is shown
      * @param effects null unless the client predicts its edits
-     * @param flushRequester schedules a flush after the flush delay
-     * @param loadFlushRequester schedules a flush without that delay
      */
     public Viewer(
             ViewService service,
@@ -71,9 +68,7 @@ public final class Viewer {
             long minPosition,
             @Nullable EffectReporter effects,
             ViewAllowance allowance,
-            Runnable flushRequester,
-            Runnable loadFlushRequester) {
-        this.loadFlushRequester = loadFlushRequester;
+            FlushRequester flushRequester) {
         loadScheduler = service.getLoadScheduler();
         this.player = player;
         this.allowance = allowance;
@@ -87,7 +82,7 @@ public final class Viewer {
                 service.getSequencer().getFrontier(),
                 features.contains(Feature.PART_STATUSES),
                 player.resourceId,
-                flushRequester);
+                flushRequester::requestDelayedFlush);
         chunks = new ChunkView(
                 service,
                 service.createSquare(actor.position().getChunkId(), radiusChunks),
@@ -115,13 +110,13 @@ public final class Viewer {
         loadsWholeView = true;
         loadListener = onLoaded;
         needsChunks = true;
-        loadFlushRequester.run();
+        flushRequester.requestLoadFlush();
     }
 
     /** Records the client's answer to the last report of the view's area. Returns false if none is outstanding. */
     public boolean tryAddCachedChunks(CachedChunks offer) {
         if (needsChunks) {
-            loadFlushRequester.run();
+            flushRequester.requestLoadFlush();
         }
         return chunks.tryAddCachedChunks(offer);
     }
@@ -131,7 +126,7 @@ public final class Viewer {
         radiusChunks = newRadiusChunks;
         chunks.requestAreaReport();
         needsChunks = true;
-        flushRequester.run();
+        flushRequester.requestDelayedFlush();
     }
 
     /** Records a move, which the next flush applies to the view. Returns whether the player is in another chunk. */
@@ -139,7 +134,7 @@ public final class Viewer {
         actor = movedActor;
         containers.checkReach(actor);
         if (containers.hasPendingContainers()) {
-            flushRequester.run();
+            flushRequester.requestDelayedFlush();
         }
         boolean isInOtherChunk = !chunks.isCenteredOn(actor.position().getChunkId());
         needsChunks |= isInOtherChunk;
@@ -170,6 +165,19 @@ public final class Viewer {
     /** Returns whether the latest flush left changes of chunks unsent. */
     public boolean hasHeldChanges() {
         return hasHeldChanges;
+    }
+
+    /** Loads the objects that every flush reads into the processor's cache. The result is meaningless. */
+    public int prefetchViews() {
+        return (budget.hasRemaining() ? 1 : 0)
+                + (statuses.isReportDue(false, true) ? 1 : 0)
+                + (playerReader.hasUnsentChanges() ? 1 : 0)
+                + chunks.getReader().prefetchArrays();
+    }
+
+    /** Like {@link #prefetchViews}, for the unsent changes of chunks. */
+    public int prefetchChanges() {
+        return chunks.getReader().prefetchLogs();
     }
 
     /**
@@ -214,7 +222,7 @@ public final class Viewer {
         }
     }
 
-    /** Moves the view to the player and loads missing chunks. Requests another flush while anything is missing. */
+    /** Moves the view to the player, loads missing chunks and prefetches those ahead. Requests another flush while anything is missing. */
     public void writeSnapshots(FrameBuilder frame, long queuedBytes, LinkPacer link, long nowNanos) {
         if (needsChunks) {
             boolean isAreaCurrent =
@@ -236,6 +244,7 @@ public final class Viewer {
             }
             if (!needsChunks) {
                 budget.finishLoad();
+                chunks.prefetchChunks();
             } else if (budget.isLinkCapacityExhausted()) {
                 link.markLimited();
             }
@@ -249,7 +258,7 @@ public final class Viewer {
             isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
         }
         if (isLoading() || hasHeldChanges || needsPlayerSnapshot || unconfirmedSequenceNumber != 0) {
-            flushRequester.run();
+            flushRequester.requestDelayedFlush();
         }
     }
 
@@ -274,7 +283,7 @@ public final class Viewer {
     private void continueLoad() {
         isLoadScheduled = false;
         if (isLoading()) {
-            loadFlushRequester.run();
+            flushRequester.requestLoadFlush();
         }
     }
 }

@@ -32,6 +32,22 @@ public final class WireValues {
         return slot.build();
     }
 
+    /** Appends the value of {@link #toSlot} as a field, without creating it. */
+    static void writeSlot(FrameBuilder output, int fieldNumber, int slotIndex, ItemStack stack) {
+        int slotOffset = output.startMessage(fieldNumber);
+        output.appendVarint(Slot.INDEX_FIELD_NUMBER, slotIndex);
+        if (!stack.isEmpty()) {
+            int itemsOffset = output.startMessage(Slot.ITEMS_FIELD_NUMBER);
+            output.appendVarint(Items.TYPE_FIELD_NUMBER, Integer.toUnsignedLong(stack.type()));
+            output.appendVarint(Items.COUNT_FIELD_NUMBER, stack.count());
+            if (stack.uniqueId() != 0) {
+                output.appendVarint(Items.UNIQUE_ID_FIELD_NUMBER, stack.uniqueId());
+            }
+            output.finishMessageUnlessEmpty(itemsOffset);
+        }
+        output.finishMessageUnlessEmpty(slotOffset);
+    }
+
     static List<Slot> toOccupiedSlots(Container container) {
         var slots = new ArrayList<Slot>();
         for (int slotIndex = 0; slotIndex < container.getSpec().slotCount(); slotIndex++) {

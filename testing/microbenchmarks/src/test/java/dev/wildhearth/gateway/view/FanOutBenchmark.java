@@ -31,6 +31,42 @@ public class FanOutBenchmark extends Microbenchmark {
     private final List<ChangeReader<ChunkEntry>> changedReaders = new ArrayList<>();
     private final FrameBuilder frame = new FrameBuilder();
     private long position;
+    private int flushNumber;
+
+    /** Lists its reader in {@code changedReaders} at the first request after a flush. */
+    private final class FlushRecorder implements FlushRequester {
+        private final List<ChangeReader<ChunkEntry>> readers;
+        private final int readerIndex;
+        private int listedFlushNumber = -1;
+
+        FlushRecorder(List<ChangeReader<ChunkEntry>> readers, int readerIndex) {
+            this.readers = readers;
+            this.readerIndex = readerIndex;
+        }
+
+        @Override
+        public void requestDelayedFlush() {
+            if (listedFlushNumber != flushNumber) {
+                listedFlushNumber = flushNumber;
+                changedReaders.add(readers.get(readerIndex));
+            }
+        }
+
+        @Override
+        public void requestDistantFlush() {
+            requestDelayedFlush();
+        }
+
+        @Override
+        public void requestLoadFlush() {
+            requestDelayedFlush();
+        }
+
+        @Override
+        public int prefetchDeadline() {
+            return listedFlushNumber;
+        }
+    }
 
     @Setup
     public void subscribeViewers() {
@@ -41,9 +77,7 @@ public class FanOutBenchmark extends Microbenchmark {
         while (readers.size() < VIEWER_COUNT) {
             int readerIndex = readers.size();
             readers.add(new ChangeReader<>(
-                    ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER,
-                    () -> changedReaders.add(readers.get(readerIndex)),
-                    _ -> {}));
+                    ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER, new FlushRecorder(readers, readerIndex), _ -> {}));
             int firstX = random.nextInt(sideChunks - VIEW_SIDE_CHUNKS + 1);
             int firstZ = random.nextInt(sideChunks - VIEW_SIDE_CHUNKS + 1);
             for (int cell = 0; cell < VIEW_SIDE_CHUNKS * VIEW_SIDE_CHUNKS; cell++) {
@@ -74,6 +108,7 @@ public class FanOutBenchmark extends Microbenchmark {
             frame.clear();
         }
         changedReaders.clear();
+        flushNumber++;
         return frameBytes;
     }
 }

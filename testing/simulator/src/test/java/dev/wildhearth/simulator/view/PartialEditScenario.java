@@ -154,6 +154,25 @@ final class PartialEditScenario implements AutoCloseable {
         return counts;
     }
 
+    /** The western toggles are two chunks from the observer and the eastern ones three, while the gateways are busy. */
+    FrameCounts runEditsWithDistantParts() {
+        observer.setViewRadius(4);
+        observer.moveTo(Town.createPosition(-2 * BlockPosition.CHUNK_SIDE - 1, 250, -1));
+        cluster.runMillis(1000);
+        counts = new FrameCounts();
+        List<ClusterNode> gateways = cluster.servers.getNodes(Role.GATEWAY);
+        for (int round = 0; round < 400; round++) {
+            if (random.nextInt(4) == 0) {
+                var _ = drawElement(neighbors).getSdk().submitAsync(Town.changeAllChunks());
+            }
+            gateways.forEach(ClusterNode::pauseProcess);
+            cluster.runMillis(24);
+            gateways.forEach(ClusterNode::ensureRunning);
+            cluster.runMillis(2);
+        }
+        return counts;
+    }
+
     FrameCounts runEditsUnderFault(FaultKind kind) {
         waitUntilAllPartsAreCurrent();
         Runnable reversal = startFault(kind);

@@ -13,33 +13,24 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Measures the round trip to workers, including the wait for this gateway's event loop. Each ping round goes to several
- * workers and ends at the first answer, so a slow worker does not count. The answers also keep this gateway's
- * {@link DeadlineClock} within a round trip of the workers'.
+ * Keeps this gateway's {@link DeadlineClock} within a round trip of the workers', by pinging several of them.
  */
-final class RoundTripMonitor {
+final class DeadlineClockSynchronizer {
     private static final Duration PERIOD = Duration.ofMillis(100);
     private static final int WORKER_COUNT = 3;
 
     private final NodeContext context;
     private final PlacementView placement;
     private final DeadlineClock deadlineClock;
-    private final LongConsumer onRoundTripNanos;
     private final Map<NodeId, Target> targets = new LinkedHashMap<>();
 
-    /** When the latest ping round that has had an answer was sent. */
-    private long answeredPingRoundNanos;
-
-    RoundTripMonitor(
-            NodeContext context, PlacementView placement, DeadlineClock deadlineClock, LongConsumer onRoundTripNanos) {
+    DeadlineClockSynchronizer(NodeContext context, PlacementView placement, DeadlineClock deadlineClock) {
         this.context = context;
         this.placement = placement;
         this.deadlineClock = deadlineClock;
-        this.onRoundTripNanos = onRoundTripNanos;
     }
 
     void start() {
@@ -96,10 +87,6 @@ final class RoundTripMonitor {
                     long roundTripMillis = Math.ceilDiv(context.loop().getMonotonicNanos() - pingNanos, 1_000_000);
                     deadlineClock.limitTo(replies.deadlineClockMillis() + roundTripMillis);
                 }
-            }
-            if (pingNanos > answeredPingRoundNanos) {
-                answeredPingRoundNanos = pingNanos;
-                onRoundTripNanos.accept(context.loop().getMonotonicNanos() - pingNanos);
             }
             pingNanos = 0;
         }
