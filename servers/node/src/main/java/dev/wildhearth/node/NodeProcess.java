@@ -91,7 +91,8 @@ public final class NodeProcess {
                 ProcessHandle.current().pid(),
                 node.getAddress());
         if (flags.contains("--pin-event-loops")) {
-            LoopPinner.startPinning();
+            // Few edits wait for a store, whose loop runs for milliseconds at a time.
+            LoopPinner.startPinning(node.id().role() != Role.CHUNKSTORE);
         }
         HeapReservation.startReservation();
         ClassArchive.scheduleWrite(settings.jvm());

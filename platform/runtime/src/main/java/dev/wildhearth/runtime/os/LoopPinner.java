@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,11 @@ public final class LoopPinner {
     private static final Duration PINNED_SAMPLE_INTERVAL = Duration.ofMillis(250);
     private static final Duration UNPINNED_SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
+    /** A tenth of the default, and longer than most iterations of a loop. See journal/design/pacing.md. */
+    private static final Duration SHORT_TIME_SLICE = Duration.ofNanos(300_000);
+
+    private final boolean hasShortSlices;
+    private final Set<Integer> shortSliceThreadIds = new HashSet<>();
     private final LinuxScheduler scheduler = new LinuxScheduler();
     private final PinningPolicy policy = new PinningPolicy(new SplittableRandom());
     private final Map<Integer, BitSet> affinitiesByThreadId = new HashMap<>();
@@ -31,15 +37,23 @@ public final class LoopPinner {
     private Map<Integer, Long> spareNanosByCpu = Map.of();
     private long sampleNanos = System.nanoTime();
 
+    /** {@code hasShortSlices} lets the groups' threads preempt others when they wake up. */
+    LoopPinner(boolean hasShortSlices) {
+        this.hasShortSlices = hasShortSlices;
+    }
+
     /** Starts a daemon thread. It does nothing on systems other than Linux. */
-    public static void startPinning() {
+    public static void startPinning(boolean hasShortSlices) {
         if (LinuxScheduler.IS_AVAILABLE) {
-            NodeThreads.startDaemon("loop-pinner", () -> new LoopPinner().runSamples());
+            NodeThreads.startDaemon("loop-pinner", () -> new LoopPinner(hasShortSlices).runSamples());
         }
     }
 
     /** Sets the affinity of all threads. {@code loadsByCpu} covers the last {@code elapsedNanos}, on the CPUs that they may use. */
     void assignCpus(SortedMap<Integer, Double> loadsByCpu, long elapsedNanos) throws IOException {
+        if (hasShortSlices) {
+            shortenTimeSlices();
+        }
         policy.recordLoads(loadsByCpu);
         var pinnedCpusByThreadId = new HashMap<Integer, Integer>();
         if (policy.isPinning()) {
@@ -63,6 +77,15 @@ public final class LoopPinner {
             (loadsByCpu.containsKey(pinnedCpu) ? Set.of(pinnedCpu) : loadsByCpu.keySet()).forEach(cpus::set);
             if (!cpus.equals(affinitiesByThreadId.put(threadId, cpus))) {
                 scheduler.setAffinity(threadId, cpus);
+            }
+        }
+    }
+
+    private void shortenTimeSlices() {
+        shortSliceThreadIds.retainAll(AffinityGroup.GROUPS_BY_THREAD_ID.keySet());
+        for (int threadId : AffinityGroup.GROUPS_BY_THREAD_ID.keySet()) {
+            if (shortSliceThreadIds.add(threadId)) {
+                var _ = TimeSlice.trySetDuration(threadId, SHORT_TIME_SLICE);
             }
         }
     }

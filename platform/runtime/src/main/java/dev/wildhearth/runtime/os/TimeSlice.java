@@ -27,6 +27,11 @@ public final class TimeSlice {
 
     /** Sets the slice of the calling thread, which needs no privilege. Returns whether the system accepted the request. */
     public static boolean trySetDuration(Duration slice) {
+        return trySetDuration(0, slice);
+    }
+
+    /** Also resets the nice value of {@code threadId}, which is 0 for the calling thread. */
+    static boolean trySetDuration(int threadId, Duration slice) {
         Long callNumber = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
         if (!LinuxScheduler.IS_AVAILABLE || callNumber == null) {
             return false;
@@ -40,7 +45,7 @@ public final class TimeSlice {
             attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
             attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK_FLAG);
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, slice.toNanos());
-            return (long) systemCall.invokeExact(callNumber.longValue(), 0L, attributes, 0L) == 0;
+            return (long) systemCall.invokeExact(callNumber.longValue(), (long) threadId, attributes, 0L) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setattr: slice=" + slice, e);
         }
