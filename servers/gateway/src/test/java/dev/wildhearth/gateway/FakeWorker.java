@@ -23,6 +23,7 @@ final class FakeWorker {
     final SimulatedNode node;
     final NodeId nodeId;
     final List<PlayerRequest.Edit> receivedEdits = new ArrayList<>();
+    int answeredMessageCount;
 
     /** Returns the reply that replaces running an edit, or null to run it. */
     Function<PlayerRequest.Edit, PlayerReply> interceptor = _ -> null;
@@ -56,6 +57,7 @@ final class FakeWorker {
                     }
                     return;
                 }
+                answeredMessageCount++;
                 var replies = new EditProtocol.Replies(
                         message.requests().stream()
                                 .map(FakeWorker.this::runRequest)

@@ -12,8 +12,10 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.BlockPosition;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest {
@@ -23,6 +25,29 @@ class RoutingTest {
     private final TestClient client = fixture.logIn("1");
     private final FakeWorker firstWorker = fixture.workers.get(0);
     private final FakeWorker secondWorker = fixture.workers.get(1);
+
+    @ParameterizedTest
+    @CsvSource({"0, false, 30, 40", "100, false, 9, 11", "100, true, 30, 40"})
+    void sendsFewerBatchesOnlyWhileAllWorkersInUseAreSlow(
+            int replyDelayMillis, boolean usesFastWorker, int minCount, int maxCount) {
+        firstWorker.replyDelay = Duration.ofMillis(replyDelayMillis);
+        TestClient otherClient = fixture.logIn("2");
+        fixture.runMillis(3000);
+        client.sendEdit(1, SPAWN);
+        if (usesFastWorker) {
+            otherClient.sendEdit(1, SECOND_WORKER_POSITION);
+        }
+        fixture.runMillis(200);
+
+        firstWorker.answeredMessageCount = 0;
+        for (int sequenceNumber = 2; sequenceNumber < 42; sequenceNumber++) {
+            client.sendEdit(sequenceNumber, SPAWN);
+            fixture.runMillis(1);
+        }
+        fixture.runMillis(200);
+
+        assertThat(firstWorker.answeredMessageCount).isBetween(minCount, maxCount);
+    }
 
     @Test
     void holdsEditForAnotherWorkerUntilEarlierOnesAreAnswered() {

@@ -4,7 +4,6 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.Outcome;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
@@ -18,12 +17,6 @@ public final class EditProtocol {
 
     /** The outcome of an edit that a worker has shed for lack of time or memory. */
     public static final Outcome OVERLOADED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
-
-    /**
-     * Limits all workers together to 16,000 timed batches per second, and to 8,000 once commits are slow. Each batch costs the
-     * log's leader and two lock replicas a request and a reply. See journal/design/scale.md.
-     */
-    private static final long BATCH_INTERVAL_NANOS_PER_WORKER = 62_500;
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {
@@ -59,9 +52,4 @@ public final class EditProtocol {
     }
 
     private EditProtocol() {}
-
-    /** Returns the interval of batches to and from a worker, which is {@code minInterval} unless there are many workers. */
-    public static Duration scaleBatchInterval(Duration minInterval, int liveWorkerCount) {
-        return Duration.ofNanos(Math.max(minInterval.toNanos(), BATCH_INTERVAL_NANOS_PER_WORKER * liveWorkerCount));
-    }
 }

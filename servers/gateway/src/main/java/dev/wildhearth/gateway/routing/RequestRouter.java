@@ -2,7 +2,6 @@ package dev.wildhearth.gateway.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.lock.DeadlineClock;
@@ -42,6 +41,11 @@ public final class RequestRouter {
     private static final int STALL_TIMEOUT_CHECKS = 10;
 
     private static final int SUSPENSION_CHECKS = 20;
+
+    /** While answers are slow, fewer batches save both sides processor time, and add little to an edit's latency. */
+    private static final int BATCHES_PER_ROUND_TRIP = 8;
+
+    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
 
     private final ActiveContent content = new ActiveContent();
     private final NodeContext context;
@@ -224,10 +228,18 @@ public final class RequestRouter {
     }
 
     private void flushLinks() {
-        flushPacer.setMinInterval(EditProtocol.scaleBatchInterval(
-                batchInterval, placement.getLiveWorkers().size()));
+        flushPacer.setMinInterval(computeBatchInterval());
         unflushedLinks.forEach(WorkerLink::flushBatch);
         unflushedLinks.clear();
+    }
+
+    /** Follows the fastest worker in use, so that one slow worker does not delay the requests for the others. */
+    private Duration computeBatchInterval() {
+        long roundTripNanos = MAX_BATCH_INTERVAL_NANOS * BATCHES_PER_ROUND_TRIP;
+        for (WorkerLink link : links.values()) {
+            roundTripNanos = Math.min(roundTripNanos, link.getRoundTripNanos());
+        }
+        return Duration.ofNanos(Math.max(batchInterval.toNanos(), roundTripNanos / BATCHES_PER_ROUND_TRIP));
     }
 
     private void handlePlacementChange() {

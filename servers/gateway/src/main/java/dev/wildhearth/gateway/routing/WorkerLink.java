@@ -37,6 +37,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private boolean lacksPartition;
     private long queueDelayNanos;
 
+    // One batch at a time is timed, until as many replies have arrived as were outstanding when it left.
+    private int timedReplyCount;
+    private long timedSendNanos;
+    private long roundTripNanos;
+
     private final RequestRouter router;
     private final NodeId workerId;
 
@@ -86,6 +91,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         return silentCheckCount > 1 ? 0 : queueDelayNanos;
     }
 
+    /** Returns how long the worker took to answer a recent batch, or {@link Long#MAX_VALUE} if the link is idle. */
+    long getRoundTripNanos() {
+        return hasSentSinceCheck || isInUse() ? roundTripNanos : Long.MAX_VALUE;
+    }
+
     void sendPing() {
         ensureConnected().send(EditProtocol.Requests.PING);
     }
@@ -119,6 +129,20 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         }
         if (startIndex > 0) {
             batch = new ArrayList<>(batch.subList(startIndex, batch.size()));
+            if (timedReplyCount <= 0) {
+                timedReplyCount = unansweredCount - batch.size();
+                timedSendNanos = router.getContext().loop().getMonotonicNanos();
+            }
+        }
+    }
+
+    private void recordReplies(int replyCount) {
+        unansweredCount -= replyCount;
+        if (timedReplyCount > 0) {
+            timedReplyCount -= replyCount;
+            if (timedReplyCount <= 0) {
+                roundTripNanos = router.getContext().loop().getMonotonicNanos() - timedSendNanos;
+            }
         }
     }
 
@@ -173,6 +197,8 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         hasAnswered = false;
         readyCheckCount = 0;
         unansweredCount = 0;
+        timedReplyCount = 0;
+        roundTripNanos = 0;
     }
 
     /** Ends this link, because the worker is no longer live. If it returns, it gets a new link. */
@@ -204,7 +230,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         queueDelayNanos = TimeUnit.MICROSECONDS.toNanos(message.queueDelayMicros());
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
-        unansweredCount -= message.replies().size();
+        recordReplies(message.replies().size());
         for (PlayerReply reply : message.replies()) {
             hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry
                     || reply instanceof PlayerReply.Redirect

@@ -1,6 +1,5 @@
 package dev.wildhearth.worker.commit;
 
-import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.config.HeapBudget;
@@ -30,6 +29,12 @@ public final class CommitPipeline {
 
     /** With more batches in flight, commits are slow, and further ones would slow them more. */
     private static final int MAX_BATCH_COUNT_FOR_EARLY_CLOSE = 8;
+
+    /**
+     * Limits all workers together to 16,000 timed batches per second, and to 8,000 once commits are slow. Each batch costs the
+     * log's leader and two lock replicas a request and a reply. See journal/design/scale.md.
+     */
+    private static final long BATCH_INTERVAL_NANOS_PER_WORKER = 62_500;
 
     private final ArrayDeque<PendingBatch> closedBatches = new ArrayDeque<>();
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
@@ -174,9 +179,10 @@ public final class CommitPipeline {
         batch.probeNumber = worker.lockSession().sendProbe();
         closedBatches.add(batch);
         pacer.awaitAnswer();
-        pacer.setMinInterval(EditProtocol.scaleBatchInterval(
-                worker.settings().batchInterval(),
-                worker.placement().getLiveWorkers().size()));
+        pacer.setMinInterval(Duration.ofNanos(Math.max(
+                worker.settings().batchInterval().toNanos(),
+                BATCH_INTERVAL_NANOS_PER_WORKER
+                        * worker.placement().getLiveWorkers().size())));
         submitBatches();
     }
 
