@@ -10,10 +10,10 @@ public final class Batches {
     /** About a quarter of a millisecond, if each item is a few cache misses. */
     private static final int MIN_SCAN_BATCH_SIZE = 256;
 
-    /** A scan of any size ends within about 20 ms, so that it can repeat often. */
     private static final int MAX_SCAN_BATCH_COUNT = 10;
 
-    private static final Duration SCAN_INTERVAL = Duration.ofMillis(2);
+    /** For a scan that repeats often, or whose result another node waits for. */
+    private static final Duration SHORT_SCAN_DURATION = Duration.ofMillis(20);
 
     private Batches() {}
 
@@ -32,18 +32,24 @@ public final class Batches {
      * during the call. An item may have left the collection before its turn.
      */
     public static <T> void scanItems(EventLoop loop, Collection<T> items, Consumer<T> action, Runnable onFinished) {
-        scanSuffix(loop, List.copyOf(items), 0, action, onFinished);
+        scanItems(loop, items, SHORT_SCAN_DURATION, action, onFinished);
+    }
+
+    /** Spreads the scan over at most about {@code duration}. Short scans that start together would saturate the loop. */
+    public static <T> void scanItems(
+            EventLoop loop, Collection<T> items, Duration duration, Consumer<T> action, Runnable onFinished) {
+        scanSuffix(loop, List.copyOf(items), 0, duration.dividedBy(MAX_SCAN_BATCH_COUNT), action, onFinished);
     }
 
     private static <T> void scanSuffix(
-            EventLoop loop, List<T> items, int startIndex, Consumer<T> action, Runnable onFinished) {
+            EventLoop loop, List<T> items, int startIndex, Duration interval, Consumer<T> action, Runnable onFinished) {
         int batchSize = Math.max(MIN_SCAN_BATCH_SIZE, Math.ceilDiv(items.size(), MAX_SCAN_BATCH_COUNT));
         int endIndex = Math.min(items.size(), startIndex + batchSize);
         items.subList(startIndex, endIndex).forEach(action);
         if (endIndex == items.size()) {
             onFinished.run();
         } else {
-            loop.schedule(SCAN_INTERVAL, () -> scanSuffix(loop, items, endIndex, action, onFinished));
+            loop.schedule(interval, () -> scanSuffix(loop, items, endIndex, interval, action, onFinished));
         }
     }
 }

@@ -108,7 +108,8 @@ public final class Gateway implements Server {
                 loop, services.router(), services.views()::computeReachability, this::releasePlayers);
         loop.scheduleRepeating(PlayerSession.CHECK_PERIOD, () -> {
             directory.refreshAddresses();
-            Batches.scanItems(loop, sessions, PlayerSession::checkTimeouts, () -> {});
+            Batches.scanItems(
+                    loop, sessions, PlayerSession.CHECK_PERIOD.dividedBy(2), PlayerSession::checkTimeouts, () -> {});
         });
         loop.scheduleRepeating(REPORT_PERIOD, () -> {
             if (getState() == State.SERVING) {

@@ -35,6 +35,16 @@ class BatchesTest {
     }
 
     @Test
+    void spreadsScanOverItsDuration() {
+        Batches.scanItems(loop, items, Duration.ofSeconds(1), visitedItems::add, () -> {});
+
+        simulation.runFor(Duration.ofMillis(150));
+        assertThat(visitedItems).isEqualTo(items.subList(0, 512));
+        simulation.runFor(Duration.ofMillis(850));
+        assertThat(visitedItems).isEqualTo(items);
+    }
+
+    @Test
     void runsOneBatchPerInterval() {
         Batches.scheduleBatches(loop, items, 300, Duration.ofMillis(100), visitedItems::add);
 

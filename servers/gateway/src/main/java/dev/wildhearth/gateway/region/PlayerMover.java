@@ -169,7 +169,11 @@ public final class PlayerMover {
             startMoves(leavingPlayers, misplacedPlayers);
         } else {
             Batches.scanItems(
-                    context.loop(), players.keySet(), reviewer, () -> startMoves(leavingPlayers, misplacedPlayers));
+                    context.loop(),
+                    players.keySet(),
+                    REVIEW_PERIOD.dividedBy(10),
+                    reviewer,
+                    () -> startMoves(leavingPlayers, misplacedPlayers));
         }
     }
 
