@@ -23,7 +23,7 @@ final class FakeWorker {
     final SimulatedNode node;
     final NodeId nodeId;
     final List<PlayerRequest.Edit> receivedEdits = new ArrayList<>();
-    int answeredMessageCount;
+    int editMessageCount;
 
     /** Returns the reply that replaces running an edit, or null to run it. */
     Function<PlayerRequest.Edit, PlayerReply> interceptor = _ -> null;
@@ -57,7 +57,7 @@ final class FakeWorker {
                     }
                     return;
                 }
-                answeredMessageCount++;
+                editMessageCount += message.requests().stream().anyMatch(PlayerRequest.Edit.class::isInstance) ? 1 : 0;
                 var replies = new EditProtocol.Replies(
                         message.requests().stream()
                                 .map(FakeWorker.this::runRequest)

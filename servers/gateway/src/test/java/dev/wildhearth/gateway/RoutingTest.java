@@ -10,9 +10,9 @@ import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.BlockPosition;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,14 +39,14 @@ class RoutingTest {
         }
         fixture.runMillis(200);
 
-        firstWorker.answeredMessageCount = 0;
+        firstWorker.editMessageCount = 0;
         for (int sequenceNumber = 2; sequenceNumber < 42; sequenceNumber++) {
             client.sendEdit(sequenceNumber, SPAWN);
             fixture.runMillis(1);
         }
         fixture.runMillis(200);
 
-        assertThat(firstWorker.answeredMessageCount).isBetween(minCount, maxCount);
+        assertThat(firstWorker.editMessageCount).isBetween(minCount, maxCount);
     }
 
     @Test
