@@ -45,6 +45,9 @@ public final class Worker implements Server {
     private static final Duration USABILITY_REPORT_PERIOD = Duration.ofMillis(500);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
+    /** The planner raises a share only slowly in an overloaded cluster. */
+    private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(30);
+
     private final WorkerContext worker;
     private final WorldClock worldClock;
     private final TickClock clock;
@@ -52,6 +55,7 @@ public final class Worker implements Server {
     private final BlockUpdateScheduler blockUpdates;
     private final RolloutFollower rollout;
     private @Nullable WorkerSession session;
+    private boolean isWarm;
     private boolean isSlow;
     private boolean isStopping;
     private boolean isClosed;
@@ -95,6 +99,8 @@ public final class Worker implements Server {
         clock.startTicking(this::runTick);
         context.loop().scheduleRepeating(USABILITY_REPORT_PERIOD, () -> reportUsability(messages.probeGateways()));
         worker.placement().addListener(() -> rollout.followRollout(session));
+        worker.placement().addListener(this::updateWarmState);
+        context.loop().schedule(WARM_UP_TIMEOUT, () -> isWarm = true);
         context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
         context.network()
                 .listen(
@@ -111,12 +117,13 @@ public final class Worker implements Server {
                                 () -> worker.engine().getContent()));
     }
 
+    /** A new process is not ready until it carries its load, so that a rolling restart waits for that. */
     @Override
     public State getState() {
         if (isStopping) {
             return State.STOPPING;
         }
-        return worker.lockSession().isValid() ? State.SERVING : State.RECOVERING;
+        return worker.lockSession().isValid() && isWarm ? State.SERVING : State.RECOVERING;
     }
 
     @Override
@@ -186,6 +193,13 @@ public final class Worker implements Server {
         } else {
             worker.loop().schedule(Machine.Schedule.TICK_DURATION, () -> runWhenDrained(deadlineNanos, action));
         }
+    }
+
+    /** An older view may show the share of this node's previous process. */
+    private void updateWarmState() {
+        isWarm |= session != null
+                && !worker.placement().isOlderThan(session.sessionId)
+                && worker.placement().hasFullShare(worker.nodeId());
     }
 
     private void runTick(long tick) {
@@ -272,6 +286,7 @@ public final class Worker implements Server {
                 worker.undoOperation().discardCopy();
                 session = new WorkerSession(worker, blockUpdates, rollout, sessionId);
                 rollout.followRollout(session);
+                updateWarmState();
             }
         }
 

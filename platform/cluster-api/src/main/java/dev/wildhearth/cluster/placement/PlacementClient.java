@@ -65,6 +65,11 @@ public final class PlacementClient implements GatewayPlacementView {
     }
 
     @Override
+    public boolean hasFullShare(NodeId worker) {
+        return workers.hasFullShare(worker.index());
+    }
+
+    @Override
     public boolean hasSessionEnded(SessionId sessionId) {
         return sessionId.value() <= lastSessionId && !openSessionIds.contains(sessionId.value());
     }

@@ -18,6 +18,11 @@ public interface PlacementView {
     /** Returns the workers that have a session and are not draining, in ascending order. */
     List<NodeId> getLiveWorkers();
 
+    /** Returns whether {@code worker} is live and serves all of its regions. */
+    default boolean hasFullShare(NodeId worker) {
+        return getLiveWorkers().contains(worker);
+    }
+
     /** Returns whether this view receives updates from a lock leader. */
     boolean isConnected();
 

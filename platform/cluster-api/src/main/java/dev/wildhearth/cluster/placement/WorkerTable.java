@@ -110,7 +110,7 @@ public final class WorkerTable {
                 && previous.hasFullShare(homeIndex);
     }
 
-    private boolean hasFullShare(int workerIndex) {
+    boolean hasFullShare(int workerIndex) {
         WorkerSession session = sessionsByIndex.get(workerIndex);
         return session != null && session.share() == Shares.FULL;
     }

@@ -70,6 +70,7 @@ public final class PlacementPlanner {
         report.links().forEach(link -> merger.recordLink(link, report.periodMillis(), nowNanos));
         regionPlanner.recordLoad(report);
         backlogs.recordLoad(worker, report, nowNanos);
+        shares.recordLoad(worker, report);
         recordBusyGroups(report);
     }
 

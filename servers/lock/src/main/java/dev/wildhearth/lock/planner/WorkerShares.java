@@ -1,27 +1,40 @@
 package dev.wildhearth.lock.planner;
 
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.Shares;
 import dev.wildhearth.cluster.placement.WorkerSession;
 import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.QueueDelay;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
-/** Gives a worker that joins a busy cluster its regions gradually, as fast as its code is compiled. */
+/**
+ * Gives a worker that joins a busy cluster its regions as fast as it runs their edits without a queue. A new process is
+ * slow until its code is compiled and its cache is filled. See journal/design/restarts.md.
+ */
 final class WorkerShares {
-    /** A new worker stays at the first step for this long, while it loads and compiles its code. */
-    private static final long WARM_UP_NANOS = Duration.ofSeconds(3).toNanos();
+    /** The increase after a load report without a delay. Workers report twice a second, so the share is full after 8 s. */
+    private static final int UNDELAYED_STEP = 2;
 
-    /** The share is full after about 33 s. Compilation takes about 20 s on a busy machine; see journal/design/warm-up.md. */
-    private static final long STEP_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A delayed worker's share rises by 1 in this time, because the others are probably no better off. */
+    private static final long DELAYED_STEP_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long MAX_DELAY_MILLIS = TimeUnit.NANOSECONDS.toMillis(QueueDelay.TARGET_NANOS) / 4;
 
     private final LoadStatistics statistics;
     private final int busyWorkerEditsPerSecond;
     private final Map<SessionId, Long> stepEndNanos = new HashMap<>();
+
+    /** The workers that have reported since the last plan, without a delay. */
+    private final Set<NodeId> undelayedWorkers = new HashSet<>();
 
     WorkerShares(LoadStatistics statistics, int busyWorkerEditsPerSecond) {
         this.statistics = statistics;
@@ -34,6 +47,17 @@ final class WorkerShares {
         boolean isThrottled = workers.size() * 2 > listedWorkerCount
                 && statistics.workerRates().sumRates(workers, nowNanos) >= busyWorkerEditsPerSecond;
         return isThrottled ? 0 : Shares.FULL;
+    }
+
+    /** By Little's law, the queued requests divided by the rate are the delay. It includes waits for leases and reads. */
+    void recordLoad(NodeId worker, LoadReport report) {
+        if (!report.isOverloaded()
+                && (long) report.queuedRequestCount() * report.periodMillis()
+                        <= MAX_DELAY_MILLIS * report.editCount()) {
+            undelayedWorkers.add(worker);
+        } else {
+            undelayedWorkers.remove(worker);
+        }
     }
 
     /** Returns the changed shares. */
@@ -50,11 +74,14 @@ final class WorkerShares {
         }
         var shares = new ArrayList<PlacementChange.Share>();
         for (WorkerSession session : newSessions) {
-            if (!stepEndNanos.containsKey(session.sessionId())) {
-                stepEndNanos.put(session.sessionId(), nowNanos + (session.share() == 0 ? WARM_UP_NANOS : STEP_NANOS));
-                shares.add(new PlacementChange.Share(session.sessionId(), session.share() + 1));
+            boolean isUndelayed = undelayedWorkers.contains(session.worker()) && session.share() > 0;
+            if (isUndelayed || !stepEndNanos.containsKey(session.sessionId())) {
+                stepEndNanos.put(session.sessionId(), nowNanos + DELAYED_STEP_NANOS);
+                int share = Math.min(session.share() + (isUndelayed ? UNDELAYED_STEP : 1), Shares.FULL);
+                shares.add(new PlacementChange.Share(session.sessionId(), share));
             }
         }
+        undelayedWorkers.clear();
         return shares;
     }
 }

@@ -217,7 +217,7 @@ class PlacementPlannerTest {
     }
 
     @Test
-    void movesAreasToReturningWorkerGradually() {
+    void movesAreasToReturningWorkerOnlyAsFastAsItRunsTheirEdits() {
         fixture.addHomes(2500, 6325);
         fixture.runSeconds(10);
         fixture.failWorker(new NodeId(Role.WORKER, 5));
@@ -225,7 +225,8 @@ class PlacementPlannerTest {
         NodeId worker = fixture.addWorker(5);
 
         var areaCounts = new ArrayList<Long>();
-        for (int second = 0; second < 36; second++) {
+        for (int second = 0; second < 30; second++) {
+            fixture.queuedRequestCounts.put(worker, second < 20 ? 90 : 0);
             areaCounts.add(fixture.areaRates.keySet().stream()
                     .filter(area -> fixture.getOwner(area).equals(worker))
                     .count());
@@ -234,7 +235,7 @@ class PlacementPlannerTest {
 
         long fairCount = fixture.areaRates.size() / 12;
         assertThat(areaCounts).startsWith(0L).isSorted();
-        assertThat(areaCounts.get(10)).isLessThan(fairCount / 2);
-        assertThat(areaCounts.getLast()).isBetween(fairCount * 3 / 4, fairCount * 5 / 4);
+        assertThat(areaCounts.get(19)).isBetween(fairCount / 8, fairCount / 2);
+        assertThat(areaCounts.get(27)).isBetween(fairCount * 3 / 4, fairCount * 5 / 4);
     }
 }
