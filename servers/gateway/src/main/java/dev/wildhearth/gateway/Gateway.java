@@ -43,11 +43,15 @@ public final class Gateway implements Server {
     private static final Disconnect STOPPING =
             RefusalException.createUnavailable("the gateway is stopping").toDisconnect();
 
-    // 600 players per second, which the other gateways can log in without a queue. See journal/design/reconnects.md.
+    // 200 players per second, since the other gateways and the stores load a view for each. See
+    // journal/design/restarts.md.
     private static final Duration DRAIN_INTERVAL = Duration.ofMillis(10);
-    private static final int MIN_DRAIN_BATCH_SIZE = 6;
+    private static final int MIN_DRAIN_BATCH_SIZE = 2;
 
-    /** With the logouts that follow, this fits the time that a node has to stop. */
+    /** A client that has not followed its redirect after this time is disconnected. */
+    private static final Duration REDIRECT_TIMEOUT = Duration.ofSeconds(3);
+
+    /** With the redirects and logouts that follow, this fits the time that a node has to stop. */
     private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(9);
 
     private static final Duration REPORT_PERIOD = Duration.ofMillis(500);
@@ -164,7 +168,7 @@ public final class Gateway implements Server {
         return services.degradation().getDegradation();
     }
 
-    /** Tells the clients to reconnect elsewhere, a few at a time, and waits for their positions to be saved. */
+    /** Sends the clients to other gateways, a few at a time, and waits for their positions to be saved. */
     @Override
     public void stop(Runnable onStopped) {
         isStopping = true;
@@ -176,8 +180,17 @@ public final class Gateway implements Server {
                 sessions,
                 (int) Math.max(MIN_DRAIN_BATCH_SIZE, batchSize),
                 DRAIN_INTERVAL,
-                Gateway::disconnectForDrain);
+                this::drainSession);
         completeStopIfIdle();
+    }
+
+    /** A redirected client plays here until the other gateway has its view, so its edits wait only for a login. */
+    private void drainSession(PlayerSession session) {
+        if (session.tryRedirectForDrain()) {
+            services.loop().schedule(REDIRECT_TIMEOUT, () -> disconnectForDrain(session));
+        } else {
+            disconnectForDrain(session);
+        }
     }
 
     private static void disconnectForDrain(PlayerSession session) {

@@ -118,6 +118,11 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         return player != null && !isClosed;
     }
 
+    /** Returns whether the client was asked to move to another gateway. */
+    boolean tryRedirectForDrain() {
+        return !isClosed && movablePlayer != null && services.mover().tryRedirectForDrain(movablePlayer);
+    }
+
     @Override
     public void disconnect(RefusalException refusal) {
         disconnect(refusal.toDisconnect());

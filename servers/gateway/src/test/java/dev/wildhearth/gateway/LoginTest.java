@@ -166,7 +166,7 @@ class LoginTest {
         assertThat(clients.stream()
                         .filter(client -> client.received.hasDisconnect())
                         .count())
-                .isBetween(50L, 80L);
+                .isBetween(16L, 27L);
         clients.getLast().moveTo(offsetSpawn(5));
         fixture.waitUntil(isStopped::get);
 

@@ -144,6 +144,24 @@ class RedirectTest {
         assertThat(client.received.getRedirectAddress()).isEqualTo("gateway-1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"AVAILABLE", "FULL"})
+    void stoppingGatewayServesRedirectedPlayerUntilTimeout(GatewayPlan.Capacity otherCapacity) {
+        setShares(
+                new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, AVAILABLE),
+                new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false, otherCapacity));
+        TestClient client = createRedirectableClient("1", 0).logIn(0);
+
+        fixture.gateways.get(0).stop(() -> {});
+        fixture.runMillis(1000);
+        client.sendEdit(1, GatewayFixture.SPAWN);
+
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+        assertThat(client.received.getRedirectAddress()).isEqualTo("gateway-1");
+        fixture.runMillis(2500);
+        assertThat(client.received.getDisconnect().getIsPaced()).isTrue();
+    }
+
     @Test
     void standbyRevealsNothingAndLeavesCurrentConnectionInUse() {
         TestClient client = fixture.logIn("1");

@@ -9,6 +9,7 @@ import dev.wildhearth.runtime.SlowNodes;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides at which gateway a player belongs, from the placement and the verdicts on slow nodes. */
@@ -57,12 +58,26 @@ final class GatewaySelector {
         return findTarget(slot, playerId, GatewayPlan.Capacity::acceptsMoves);
     }
 
+    /** Returns another gateway for a player of this one, which is stopping. A congested one is the last choice. */
+    Optional<NodeId> findDrainTarget(int slot, long playerId) {
+        GatewayTable gateways = placement.getGateways();
+        Predicate<NodeId> isUncongested = gateway -> isPeerUsable(gateway)
+                && Set.of(GatewayPlan.Capacity.AVAILABLE, GatewayPlan.Capacity.FULL)
+                        .contains(gateways.getCapacity(gateway));
+        return findMoveTarget(slot, playerId)
+                .or(() -> gateways.findSubstitute(slot, playerId, isUncongested))
+                .or(() -> gateways.findSubstitute(slot, playerId, this::isPeerUsable));
+    }
+
+    private boolean isPeerUsable(NodeId gateway) {
+        return !gateway.equals(nodeId) && !slowNodes.contains(gateway);
+    }
+
     /** A player whose home does not take it stays, if it may. */
     private Optional<NodeId> findTarget(int slot, long playerId, Predicate<GatewayPlan.Capacity> isSufficient) {
         GatewayTable gateways = placement.getGateways();
-        Predicate<NodeId> isEligible = gateway -> !gateway.equals(nodeId)
-                && !slowNodes.contains(gateway)
-                && isSufficient.test(gateways.getCapacity(gateway));
+        Predicate<NodeId> isEligible =
+                gateway -> isPeerUsable(gateway) && isSufficient.test(gateways.getCapacity(gateway));
         Optional<NodeId> home = gateways.findPreferredNode(slot, playerId).filter(isEligible);
         return home.isEmpty() && mustLeave(playerId) ? gateways.findSubstitute(slot, playerId, isEligible) : home;
     }

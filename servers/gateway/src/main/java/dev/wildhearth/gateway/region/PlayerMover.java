@@ -144,6 +144,20 @@ public final class PlayerMover {
         return target;
     }
 
+    /** Sends {@code player} away from this gateway, which is stopping. Returns false without a target or a client that follows. */
+    public boolean tryRedirectForDrain(MovablePlayer player) {
+        removePlayer(player);
+        Optional<String> address = selector.findDrainTarget(
+                        selector.getSlot(player.getPosition()), player.getPlayerId())
+                .filter(_ -> player.isRedirectable())
+                .flatMap(directory::findAddress);
+        if (address.isPresent()) {
+            redirectCounter.increment();
+            player.sendRedirect(address.get());
+        }
+        return address.isPresent();
+    }
+
     private void reviewPlayers() {
         long nowNanos = context.loop().getMonotonicNanos();
         boolean isDisconnecting = mayDisconnect && !shedPlayers.haveMostReturned(players.keySet());
