@@ -3,6 +3,7 @@ package dev.wildhearth.worker.machine;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.scheduling.PendingEdit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,11 @@ public final class MachineScheduler {
     private static final int LOOKAHEAD_INTERVAL_TICKS = 5;
 
     private final NavigableMap<Long, List<ScheduledMachine>> machinesByDueTick = new TreeMap<>();
+
+    /** Machines with a period above {@link #LOOKAHEAD_TICKS} whose chunks are not requested yet. */
+    private final ArrayDeque<ScheduledMachine> loadQueue = new ArrayDeque<>();
+
+    private final LoadWindow loadWindow = new LoadWindow();
     private final WorkerContext worker;
     private final TickClock clock;
     private final OwnedMachines ownedMachines;
@@ -51,6 +57,7 @@ public final class MachineScheduler {
         worker.suspendedOwners().refreshList(ownedMachines.getMachineCount() > 0 || ownedMachines.isListing());
         removeCancelledMachines();
         if (session != null) {
+            loadWindow.removeFinishedLoads(session.leases(), worker.loop().getMonotonicNanos());
             requestUpcomingChunks(currentTick, session);
         }
         while (!machinesByDueTick.isEmpty() && machinesByDueTick.firstKey() <= currentTick) {
@@ -63,6 +70,9 @@ public final class MachineScheduler {
                     scheduleAfter(machine, currentTick);
                 }
             }
+        }
+        if (session != null) {
+            startQueuedLoads(session);
         }
     }
 
@@ -77,6 +87,7 @@ public final class MachineScheduler {
         if (cancelledCount > ownedMachines.getMachineCount()) {
             machinesByDueTick.values().forEach(machines -> machines.removeIf(machine -> machine.isCancelled));
             machinesByDueTick.values().removeIf(List::isEmpty);
+            loadQueue.removeIf(machine -> machine.isCancelled);
             cancelledCount = 0;
         }
     }
@@ -90,14 +101,44 @@ public final class MachineScheduler {
                 .subMap(lastRequestedTick, false, horizonTick, true)
                 .values()) {
             for (ScheduledMachine machine : machines) {
-                if (!machine.isCancelled
-                        && machine.faultCount == 0
-                        && machine.entry.schedule().periodTicks() > LOOKAHEAD_TICKS) {
-                    session.leases().requestLease(machine.entry.chunkId());
+                if (!machine.isCancelled && machine.faultCount == 0 && needsLoadWindow(machine, session)) {
+                    enqueueLoad(machine);
                 }
             }
         }
         lastRequestedTick = horizonTick;
+    }
+
+    private static boolean needsLoadWindow(ScheduledMachine machine, StepContext session) {
+        return machine.entry.schedule().periodTicks() > LOOKAHEAD_TICKS
+                && session.leases().findLease(machine.entry.chunkId()) == null;
+    }
+
+    private void enqueueLoad(ScheduledMachine machine) {
+        if (!machine.isWaitingForLoad) {
+            machine.isWaitingForLoad = true;
+            loadQueue.add(machine);
+        }
+    }
+
+    private void startQueuedLoads(StepContext session) {
+        while (!loadQueue.isEmpty() && loadWindow.hasCapacity()) {
+            ScheduledMachine machine = loadQueue.remove();
+            machine.isWaitingForLoad = false;
+            if (!machine.isCancelled) {
+                loadWindow.startLoad(
+                        session.leases(), machine.entry.chunkId(), worker.loop().getMonotonicNanos());
+                if (machine.deferredTick >= 0) {
+                    scheduleStep(machine, machine.deferredTick, session);
+                }
+            }
+        }
+    }
+
+    private void scheduleStep(ScheduledMachine machine, long dueTick, StepContext session) {
+        machine.deferredTick = -1;
+        var step = new MachineStep(worker, session, suspensions, machine, dueTick, clock.getStartNanos(dueTick));
+        session.scheduler().scheduleEdit(step, PendingEdit.WorkClass.MACHINE);
     }
 
     private void startStep(ScheduledMachine machine, long dueTick, long currentTick, @Nullable StepContext session) {
@@ -106,8 +147,12 @@ public final class MachineScheduler {
             skippedCount++;
         } else {
             machine.hasPendingStep = true;
-            var step = new MachineStep(worker, session, suspensions, machine, dueTick, clock.getStartNanos(dueTick));
-            session.scheduler().scheduleEdit(step, PendingEdit.WorkClass.MACHINE);
+            if (needsLoadWindow(machine, session)) {
+                machine.deferredTick = dueTick;
+                enqueueLoad(machine);
+            } else {
+                scheduleStep(machine, dueTick, session);
+            }
         }
         if (skippedCount > 0) {
             worker.metrics().getMachineMetrics(machine.label).skipped().add(skippedCount);

@@ -12,6 +12,12 @@ final class ScheduledMachine {
     /** At most one step of a machine waits or is uncommitted, so a backlog cannot build up. */
     boolean hasPendingStep;
 
+    /** The machine is in the scheduler's queue for the {@link LoadWindow}. */
+    boolean isWaitingForLoad;
+
+    /** The due tick of a pending step that starts when the machine leaves that queue, or -1. */
+    long deferredTick = -1;
+
     boolean isCancelled;
 
     /** The first step here is isolated, because the area may have moved from a worker that this machine blocked. */
