@@ -86,7 +86,7 @@ public final class Codecs {
                     : ExtendedRecordCodec.create(type, baseCount);
         }
         if (type.isSealed()) {
-            return new UnionCodec(type);
+            return UnionCodec.create(type);
         }
         return requireNonNull(SCALAR_CODECS.get(type), () -> "no codec for type=" + type);
     }
