@@ -93,6 +93,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 
 - [Carrying the standard load on one machine](design/standard-load.md)
 - [Where the standard load's cores and memory go](design/steady-cost.md)
+- [Generated codecs](design/generated-codecs.md)
 - [Scheduling 25 JVMs on 16 cores](design/scheduling.md)
 - [Garbage collectors and huge pages](design/garbage-collectors.md)
 - [Peak edit throughput](design/throughput.md)
@@ -116,6 +117,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 
 - [Operator commands under crashes, concurrency and supervisors](design/operator-commands.md)
 - [Files that change under a running node](design/reloaded-files.md)
+- [Upgrades without a stop](design/rolling-upgrades.md)
 - [Backup and restore](design/backup.md)
 - [Continuous backups, and restores to a moment](design/continuous-backup.md)
 - [Undo and running machines](design/undo.md)

@@ -87,10 +87,12 @@ public final class RestorePoint {
 
     /** Returns the cluster version with which a restored cluster starts, and fails if this release lacks it. */
     int requireClusterVersion() throws BackupException {
-        int version = changeFiles.stream()
-                .mapToInt(file -> file.header().clusterVersion())
-                .reduce(base.getManifest().clusterVersion(), Math::max);
+        int version = base.getManifest().clusterVersion();
         Manifest.requireSupportedVersion(version, base.getDirectory());
+        for (ChangeFile file : changeFiles) {
+            Manifest.requireSupportedVersion(file.header().clusterVersion(), file.path());
+            version = Math.max(version, file.header().clusterVersion());
+        }
         return Math.max(version, Release.CURRENT.minClusterVersion());
     }
 

@@ -242,7 +242,8 @@ public final class Cluster implements Closeable {
         List<NodeStatus> statuses = fetchStatuses(config.getAllNodes());
         boolean canAskLog =
                 statuses.stream().anyMatch(status -> status.id().role() == Role.COMMITLOG && status.leader())
-                        && admin.hasCredential();
+                        && admin.hasCredential()
+                        && !new ClusterVersions(statuses).isOwnReleaseRefused();
         return new ClusterHealth(config, statuses, canAskLog ? admin.fetchLogStatus(logTimeout) : Optional.empty());
     }
 

@@ -21,9 +21,19 @@ public record ClusterVersions(List<NodeStatus> statuses) {
         return findMaximum(status -> status.release().maxClusterVersion());
     }
 
+    /** Returns whether this process cannot connect to the nodes, although it can read their statuses. */
+    public boolean isOwnReleaseRefused() {
+        return findActiveVersion().stream().anyMatch(version -> !Release.CURRENT.supportsVersion(version));
+    }
+
     /** Names the next step of an unfinished upgrade, unless that is to upgrade further nodes. */
     public Optional<String> describePendingStep() {
         int activeVersion = findActiveVersion().orElse(Integer.MAX_VALUE);
+        if (isOwnReleaseRefused()) {
+            return Optional.of(
+                    "this command's release does not support the cluster version; use the nodes' archive: release=%s supported_versions=%s cluster_version=%d"
+                            .formatted(Release.CURRENT.name(), Release.CURRENT.formatRange(), activeVersion));
+        }
         List<NodeId> preparedIds = listNodes(status -> status.preparedVersion() > activeVersion);
         if (!preparedIds.isEmpty()) {
             return Optional.of("`cluster finalize` was interrupted; repeat it: prepared_ids=" + preparedIds);

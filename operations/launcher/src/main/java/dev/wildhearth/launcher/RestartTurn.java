@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -98,15 +99,18 @@ public final class RestartTurn implements Closeable {
                                         .collect(Collectors.joining("\n")));
     }
 
-    /** Omits a retiring peer that has stopped, unless its replacement is still waiting for its vote or its partitions. */
     private static List<NodeStatus> fetchPeerStatuses(Cluster cluster, NodeId nodeId) {
         ClusterConfig config = cluster.getConfig();
-        List<NodeStatus> statuses = cluster.fetchStatuses(config.getNodes(nodeId.role()));
+        return selectPeers(nodeId, cluster.fetchStatuses(config.getNodes(nodeId.role())), config::isRetiring);
+    }
+
+    /** Omits a retiring peer that has stopped, unless its replacement is still waiting for its vote or its partitions. */
+    static List<NodeStatus> selectPeers(NodeId nodeId, List<NodeStatus> statuses, Predicate<NodeId> isRetiring) {
         boolean hasStandby = statuses.stream().anyMatch(status -> status.state() == NodeStatus.State.STANDBY);
         boolean needsRetiringPeers = hasStandby || nodeId.role() == Role.CHUNKSTORE;
         return statuses.stream()
                 .filter(status -> !status.id().equals(nodeId)
-                        && (needsRetiringPeers || status.hasAnswered() || !config.isRetiring(status.id())))
+                        && (needsRetiringPeers || status.hasAnswered() || !isRetiring.test(status.id())))
                 .toList();
     }
 }

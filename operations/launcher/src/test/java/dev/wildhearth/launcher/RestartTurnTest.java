@@ -51,6 +51,20 @@ class RestartTurnTest {
         }
     }
 
+    @Test
+    void waitsForRetiringStoreThatIsDown() {
+        assertThat(selectPeersWithRetiringNodeDown(Role.CHUNKSTORE)).hasSize(1);
+        assertThat(selectPeersWithRetiringNodeDown(Role.WORKER)).isEmpty();
+    }
+
+    private static List<NodeStatus> selectPeersWithRetiringNodeDown(Role role) {
+        var retiringId = new NodeId(role, 1);
+        return RestartTurn.selectPeers(
+                new NodeId(role, 0),
+                List.of(NodeStatuses.createStatus(retiringId, NodeStatus.State.DOWN, "0.1.0", false)),
+                retiringId::equals);
+    }
+
     private RestartTurn createTurn(NodeId nodeId, Runnable afterEachRead) {
         return new RestartTurn(nodeId, root.resolve(nodeId.toString()), () -> {
             var statuses = new ArrayList<NodeStatus>();

@@ -85,9 +85,10 @@ final class StatusCommand implements Runnable {
 
     private static PluginStatus fetchPlugins(Cluster cluster, ClusterHealth health) {
         List<NodeStatus> statuses = health.statuses();
-        if (statuses.stream()
-                .noneMatch(status ->
-                        status.id().role() == Role.WORKER && status.version().isPresent())) {
+        if (new ClusterVersions(statuses).isOwnReleaseRefused()
+                || statuses.stream()
+                        .noneMatch(status -> status.id().role() == Role.WORKER
+                                && status.version().isPresent())) {
             return PluginStatus.UNKNOWN;
         }
         return PluginStatus.fetchStatus(

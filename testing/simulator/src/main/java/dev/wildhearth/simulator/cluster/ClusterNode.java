@@ -4,6 +4,7 @@ import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.VersionFiles;
 import dev.wildhearth.simulation.SimulatedNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ public final class ClusterNode {
     private OptionalLong outageStartMillis = OptionalLong.empty();
     private boolean isDiskFull;
     private boolean isStopping;
+    private boolean isReleaseRefused;
 
     ClusterNode(SimulatedCluster cluster, SimulatedNode machine) {
         this.cluster = cluster;
@@ -123,6 +125,12 @@ public final class ClusterNode {
         if (server != null) {
             return;
         }
+        isReleaseRefused = VersionFiles.findPreparedVersion(machine.getDisk().listFiles())
+                > machine.getRelease().maxClusterVersion();
+        if (isReleaseRefused) {
+            startOutage();
+            return;
+        }
         try {
             server = cluster.createServer(machine.start(), rows);
         } catch (IOException | UncheckedIOException e) {
@@ -131,6 +139,11 @@ public final class ClusterNode {
             }
             crashProcess();
         }
+    }
+
+    /** Returns whether the last start failed because a restored disk has a version that the release lacks. */
+    boolean isReleaseRefused() {
+        return isReleaseRefused;
     }
 
     String describeState() {

@@ -123,12 +123,11 @@ public final class UpgradeOperator {
         });
     }
 
-    /** A node that a fault has stopped or paused stays so. */
+    /** A node that a fault has stopped stays so. A paused one is killed and started. */
     private void changeRelease(ClusterNode node, Release release) {
         cluster.getTrace().logEvent(() -> "release changes: nodeId=%s release=%s".formatted(node, release.name()));
         cluster.getTrace().addCount("upgrade.moves_to_" + release.name(), 1);
-        boolean isRestarted =
-                node.getMachine().isRunning() && !node.getMachine().isPaused();
+        boolean isRestarted = node.getMachine().isRunning() || node.isReleaseRefused();
         node.crashProcess();
         node.getMachine().setRelease(release);
         if (isRestarted) {

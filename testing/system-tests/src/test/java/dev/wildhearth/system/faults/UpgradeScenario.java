@@ -112,6 +112,8 @@ record UpgradeScenario(Cluster cluster, Build oldBuild) {
 
         oldBuild.runCommand(getRoot(), "cluster upgrade")
                 .assertFailure("cannot go back", "cluster_version=" + NEW_VERSION);
+        assertThat(oldBuild.runCommand(getRoot(), "cluster status").assertSuccess())
+                .contains("use the nodes' archive");
         cluster.killNodes(List.of(worker));
         oldBuild.runCommand(getRoot(), "cluster up --no-console")
                 .assertFailure("does not support the data directory's cluster version");
