@@ -18,11 +18,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoublePredicate;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Stream;
 
 /** Scrapes every node at each second of a run, and notices processes that end. Thread-safe. */
 public final class ServerMonitor {
     private static final int ROUND_TRIP_PROBE_COUNT = 5;
+
+    /**
+     * Simultaneous scrapes and their parsing occupy all processors, and delay the edits of that moment. With offsets below
+     * half a second, a sample still counts for the same second. See journal/design/pacing.md.
+     */
+    private static final double STAGGER_SECONDS = 0.35;
 
     private final Cluster cluster;
     private final List<ServerSample> samples = Collections.synchronizedList(new ArrayList<>());
@@ -33,10 +41,17 @@ public final class ServerMonitor {
         this.cluster = cluster;
     }
 
-    /** Returns after the last phase. */
-    public void monitorRun(RunStart start, double durationSeconds) {
-        Parallel.runForEach(
-                cluster.getConfig().getAllNodes(), nodeId -> monitorNode(nodeId, start, Math.ceil(durationSeconds)));
+    /** Returns after the last phase. {@code mayStagger} accepts the seconds whose scrapes need not be simultaneous. */
+    public void monitorRun(RunStart start, double durationSeconds, DoublePredicate mayStagger) {
+        List<NodeId> nodeIds = List.copyOf(cluster.getConfig().getAllNodes());
+        Parallel.runForEach(nodeIds, nodeId -> {
+            double offsetSeconds = STAGGER_SECONDS * nodeIds.indexOf(nodeId) / nodeIds.size();
+            monitorNode(
+                    nodeId,
+                    start,
+                    Math.ceil(durationSeconds),
+                    second -> mayStagger.test(second) ? second + offsetSeconds : second);
+        });
     }
 
     public List<ServerSample> listSamples() {
@@ -74,7 +89,7 @@ public final class ServerMonitor {
         return maxMillis;
     }
 
-    private void monitorNode(NodeId nodeId, RunStart start, double endSeconds) {
+    private void monitorNode(NodeId nodeId, RunStart start, double endSeconds, DoubleUnaryOperator getScrapeSeconds) {
         boolean isLocal = cluster.getLocalNodes().contains(nodeId);
         var noMetrics = new MetricSamples(List.of());
         // While the node has no process, this holds no metrics, so that a new process's counters count from 0.
@@ -83,7 +98,7 @@ public final class ServerMonitor {
         for (double second = 0;
                 second <= endSeconds;
                 second = Math.max(second + 1, Math.min(endSeconds, Math.rint(start.getElapsedSeconds()) + 1))) {
-            start.sleepUntil(second);
+            start.sleepUntil(getScrapeSeconds.applyAsDouble(second));
             Optional<MetricSamples> metrics = cluster.scrapeMetrics(nodeId);
             var current = new Scrape(nodeId, start.getElapsedSeconds(), metrics.orElse(noMetrics));
             if (metrics.isEmpty()) {

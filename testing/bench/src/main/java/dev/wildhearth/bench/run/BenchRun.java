@@ -176,7 +176,8 @@ public final class BenchRun {
             coordinator.admitShards();
             RunStart start = awaitStart(coordinator.getProgress(), shards);
             Parallel.awaitAll(List.of(
-                    Parallel.startTask(() -> monitor.monitorRun(start, scenario.getDurationSeconds())),
+                    Parallel.startTask(
+                            () -> monitor.monitorRun(start, scenario.getDurationSeconds(), this::mayStaggerScrapes)),
                     Parallel.startTask(() -> faults.runFaults(timedFaults, randomFaults, start)),
                     Parallel.startTask(() -> printProgress(cluster, monitor, start)),
                     Parallel.startTask(() -> {
@@ -290,6 +291,13 @@ public final class BenchRun {
                         log.listErrors(),
                         roundTripMillis,
                         setting));
+    }
+
+    /** A late scrape would count the start of a phase or of a fault for the time before it. */
+    private boolean mayStaggerScrapes(double second) {
+        return listAllFaults().isEmpty()
+                && options.externalFaultsFile().isEmpty()
+                && scenario.findPhaseAt(second - 1).equals(scenario.findPhaseAt(second + 1));
     }
 
     private List<Fault> listAllFaults() {
