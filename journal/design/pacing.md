@@ -31,6 +31,20 @@ Pauses are short: nine in ten take at most 2.1 ms. A store is not on an edit's p
 together also collected together, every 20 s. At a quarter of the load, samples of all CPUs showed two kinds of episode at the gateway: its loop
 got 25% of a CPU beside collector and compiler threads, where it needs 35%; or it needed 70% for 200 ms, while the compilers were busy.
 
+### Once a second
+
+Sorting edits by their offset within the second showed another cause. At a quarter of the load on four cores, edits of one 80 ms period in each
+second had a median of 26 to 36 ms instead of 13 to 15. That is when `bench` scraped all nodes at once. Each node took about 3 ms to answer, and the
+coordinator, which is not confined to the bots' processors, parsed all answers.
+
+| Change | Own effect |
+|---|---|
+| The operations port's thread has background priority, and is not pinned | `probe` and `commit_log` rise less in that period, to 1.6 and 2.6 ms instead of 4.0 and 4.1; separate runs. The gateway's links still rise as much. |
+| `bench` spreads its scrapes over 0.35 s, as Prometheus does over its interval | Alternated on five cores: the period's p50 and p90 fall from 14 and 30 ms to 9 and 12, like any other. The p99 without a lease wait falls from 26 to 20. With one, it was 28 and 31. |
+| The gateway's checks of timeouts (5 ms a second for 3,000 players) and its review of regions take 500 and 50 ms, instead of sharing 20 ms with two other scans | Not isolated |
+
+**The second row changes the measurement and not the product,** so compare versions with the same `bench`.
+
 ## The rule
 
 `Pacer` has it, and [the manual](../../docs/worker.md#batches) lists its users. It replaces `BatchTimer`, `SlotTimer`, the vote for a main
@@ -58,6 +72,38 @@ cost 0.3 cores and gain nothing, so both groups use 1.5 ms.
 
 A transfer of a fence used to leave at the grant, just before its edit's batch, and so started the Raft round that this batch then missed. It now
 leaves with the batch, or after 5 ms. Only its time changes: the log already had to accept any delay, and it still precedes every batch that depends on it.
+
+At first the gateway's interval was a fixed 1 ms. Two cases of `CpuOverloadTest` then missed their limits by under 1%, because saturated nodes got more and
+smaller messages. It now follows the fastest worker's round trip.
+
+`HandoverBenchmark` simulates 60 workers with one-way delays of 0.7 to 1.3 ms, and immediate acceptances. These are p50 and p99 in ms, for seed 1:
+
+| Version, gateways per worker | Acceptance | Trader's block edit | Other block edit | Messages per edit |
+|---|---|---|---|--:|
+| 0aa478fa, one | 22.9, 34.4 | 17.0, 34.6 | 16.6, 21.7 | 6.41 |
+| The rule, one | 22.6, 32.6 | 18.1, 25.4 | 17.7, 22.9 | 6.57 |
+| 0aa478fa, two | 24.4, 37.9 | 18.7, 32.3 | 18.1, 24.7 | 6.73 |
+| The rule, two | 22.8, 32.2 | 18.1, 25.0 | 17.7, 23.0 | 6.85 |
+
+So the main gateway was worth 1 ms to ordinary edits on a large cluster, and the rule sends 2% more messages. It was not timed on separate machines.
+
+## The cost of a message
+
+The number of messages between nodes did not fall: longer feed intervals and later transfers save about what earlier batches add. A batch needs
+eight messages, so only a longer interval would save many.
+
+At a quarter of the load, the loops of workers and replicas spend their time as follows. The profile is flat.
+
+| Share | Part |
+|--:|---|
+| 25% | `send`, `epoll_pwait2` and `recv`. No `timerfd` call is made, and `eventfd` only wakes a replica after an fsync. |
+| 11% | TLS |
+| 26% | Netty's pipeline, buffers, timers and queues, and our runtime. No method has 2%. |
+| 38% | Protocol logic and codecs |
+
+Bypassing the pipeline, as the gateway does for players, would save an estimated 0.3 of 12 cores. It was not built: injected partitions act in the
+pipeline, so fault tests would then cover another path than production uses. Filling log segments with zeros in advance shortened an fsync from
+0.55-0.72 ms to 0.30-0.45 on a busy disk, and was not built either.
 
 ## Handovers that were not built
 
