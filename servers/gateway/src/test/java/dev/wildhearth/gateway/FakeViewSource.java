@@ -11,6 +11,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /** Serves a {@link FakeLog}. It can lag as far as the contract of {@link ViewSource} allows. */
@@ -20,6 +21,9 @@ final class FakeViewSource implements ViewSource {
 
     /** Like {@code maxPosition}, for chunks only. */
     long maxChunkPosition = Long.MAX_VALUE;
+
+    /** The partitions to which {@code maxChunkPosition} applies. */
+    IntPredicate isPartitionLimited = _ -> true;
 
     int chunkSnapshotCount;
 
@@ -88,8 +92,8 @@ final class FakeViewSource implements ViewSource {
     }
 
     private long getVisiblePosition(ResourceId resourceId) {
-        return Math.min(
-                log.getPosition(), resourceId.isChunk() ? Math.min(maxPosition, maxChunkPosition) : maxPosition);
+        boolean isLimited = resourceId.isChunk() && isPartitionLimited.test(world.getPartition(resourceId));
+        return Math.min(log.getPosition(), isLimited ? Math.min(maxPosition, maxChunkPosition) : maxPosition);
     }
 
     private void deliverEvents() {

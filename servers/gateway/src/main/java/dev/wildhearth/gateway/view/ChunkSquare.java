@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.view;
 
+import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +10,11 @@ record ChunkSquare(int centerX, int centerZ, int radius, int worldSideChunks) {
     /** Receives chunk coordinates. */
     interface Visitor {
         void visitChunk(int chunkX, int chunkZ);
+    }
+
+    /** Receives a rectangle of chunks, with inclusive bounds. */
+    interface RectangleVisitor {
+        void visitRectangle(int minX, int minZ, int maxX, int maxZ);
     }
 
     /** A chunk's coordinates relative to the center. */
@@ -64,6 +70,23 @@ record ChunkSquare(int centerX, int centerZ, int radius, int worldSideChunks) {
                 }
             }
         }
+    }
+
+    /** Visits the intersection with each area. */
+    void forEachAreaPart(RectangleVisitor visitor) {
+        for (int minZ = getMin(centerZ); minZ <= getMax(centerZ); minZ = getAreaMax(minZ) + 1) {
+            for (int minX = getMin(centerX); minX <= getMax(centerX); minX = getAreaMax(minX) + 1) {
+                visitor.visitRectangle(
+                        minX,
+                        minZ,
+                        Math.min(getAreaMax(minX), getMax(centerX)),
+                        Math.min(getAreaMax(minZ), getMax(centerZ)));
+            }
+        }
+    }
+
+    private static int getAreaMax(int coordinate) {
+        return (coordinate / AreaId.SIDE_CHUNKS + 1) * AreaId.SIDE_CHUNKS - 1;
     }
 
     private int getMin(int center) {

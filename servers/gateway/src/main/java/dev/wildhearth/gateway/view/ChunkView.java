@@ -168,24 +168,35 @@ final class ChunkView {
         return reader.writeChanges(frame, maxBytes);
     }
 
-    /** Adds each chunk whose status the client does not know. A chunk with unsent changes is stale. */
+    /**
+     * Adds each chunk whose status the client does not know. A chunk with unsent changes is stale. While a store lags,
+     * this runs for nearly every frame of every viewer, so it visits areas and changed chunks only.
+     */
     void addStatusChanges(PartStatuses.Builder report, ViewFrontier frontier) {
         var upToDateCells = (BitSet) synchronizedCells.clone();
         reader.forEachUnsentSubject(
                 entry -> upToDateCells.clear(getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ())));
-        if (!frontier.hasStalePartitions() && upToDateCells.equals(currentCells)) {
-            return;
+        if (frontier.hasStalePartitions()) {
+            view.forEachAreaPart((minX, minZ, maxX, maxZ) -> {
+                if (frontier.isStale(ResourceId.ofChunk(minX, minZ))) {
+                    clearCells(upToDateCells, minX, minZ, maxX, maxZ);
+                }
+            });
         }
-        view.forEachChunk((chunkX, chunkZ) -> {
-            int cell = getCell(chunkX, chunkZ);
-            boolean isCurrent = upToDateCells.get(cell) && !frontier.isStale(ResourceId.ofChunk(chunkX, chunkZ));
-            if (isCurrent && !currentCells.get(cell)) {
+        BitSet changedCells = currentCells;
+        changedCells.xor(upToDateCells);
+        currentCells = upToDateCells;
+        int firstX = view.centerX() - side / 2;
+        int firstZ = view.centerZ() - side / 2;
+        for (int cell = changedCells.nextSetBit(0); cell >= 0; cell = changedCells.nextSetBit(cell + 1)) {
+            int chunkX = firstX + Math.floorMod(cell - firstX, side);
+            int chunkZ = firstZ + Math.floorMod(cell / side - firstZ, side);
+            if (currentCells.get(cell)) {
                 report.addCurrentChunks(chunkX).addCurrentChunks(chunkZ);
-            } else if (!isCurrent && currentCells.get(cell)) {
+            } else {
                 report.addStaleChunks(chunkX).addStaleChunks(chunkZ);
             }
-            currentCells.set(cell, isCurrent);
-        });
+        }
     }
 
     ChangeReader<ChunkEntry> getReader() {
@@ -334,6 +345,17 @@ final class ChunkView {
         for (int cell = 0; cell < entries.length; cell++) {
             stopDeltas(cell);
             clearCell(cell);
+        }
+    }
+
+    /** Clears the cells of a rectangle in the view. Each of its rows can wrap around the end of a row of cells. */
+    private void clearCells(BitSet cells, int minX, int minZ, int maxX, int maxZ) {
+        int startColumn = minX % side;
+        int endColumn = startColumn + maxX - minX + 1;
+        for (int chunkZ = minZ; chunkZ <= maxZ; chunkZ++) {
+            int rowCell = getCell(0, chunkZ);
+            cells.clear(rowCell + startColumn, rowCell + Math.min(endColumn, side));
+            cells.clear(rowCell, rowCell + Math.max(endColumn - side, 0));
         }
     }
 

@@ -82,7 +82,7 @@ public final class Viewer {
                 service.getSequencer().getFrontier(),
                 features.contains(Feature.PART_STATUSES),
                 player.resourceId,
-                flushRequester::requestDelayedFlush);
+                flushRequester::requestDistantFlush);
         chunks = new ChunkView(
                 service,
                 service.createSquare(actor.position().getChunkId(), radiusChunks),
