@@ -1,9 +1,5 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.chunkstore.storage.RocksRowStore;
-import dev.wildhearth.cluster.log.ComparisonLog;
-import dev.wildhearth.cluster.log.PartitionHistory;
-import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.cluster.store.StoreAdminClient;
@@ -15,7 +11,6 @@ import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.world.FencingToken;
@@ -28,20 +23,15 @@ import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -49,36 +39,19 @@ import java.util.stream.IntStream;
  * Measures one store on RocksDB with a synthetic feed, and four gateway clients over TLS, in one process. Arguments: a
  * new directory and a base port. CPU figures include the load generator.
  */
-final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource.Listener {
-    private static final WorldSettings WORLD = new WorldSettings(1, 1, 640, 256, 0, 1);
+final class ChunkStoreBenchmark implements ViewSource.Listener {
+    private static final WorldSettings WORLD = BenchmarkStore.WORLD;
     private static final int GATEWAY_COUNT = 4;
     private static final int RESOURCE_COUNT = 120_000;
     private static final int MESSAGES_PER_SECOND = 500;
 
-    private final NodeRuntime store;
-    private final Map<Integer, Long> followedPartitions = new TreeMap<>();
+    private final BenchmarkStore store;
     private final AtomicLong snapshotCount = new AtomicLong();
     private final long[] versions = new long[RESOURCE_COUNT];
     private final SplittableRandom random = new SplittableRandom(1);
-    private RecordFeed.Listener feedListener;
-    private long position;
-    private volatile boolean isPaused;
 
     private ChunkStoreBenchmark(ClusterDirectory directory) throws IOException {
-        store = startNode(directory, new NodeId(Role.CHUNKSTORE, 0));
-        Path dataDirectory = directory.getDataDirectory(store.getContext().nodeId());
-        var settings = ChunkStoreSettings.detectDefaults(Files.createDirectories(dataDirectory));
-        var rows = new RocksRowStore(dataDirectory, WORLD.partitionCount(), settings.databaseMemoryBytes());
-        ChunkStoreServer server = store.submitTask(() -> new ChunkStoreServer(
-                        store.getContext(), WORLD, settings, rows, new MutablePartitionView(0), listener -> {
-                            feedListener = listener;
-                            return this;
-                        }))
-                .join();
-        store.bindPorts(server);
-        while (store.submitTask(server::getState).join() != Server.State.SERVING) {
-            submitMessage(0).join();
-        }
+        store = new BenchmarkStore(directory);
     }
 
     static void main(String[] arguments) throws IOException {
@@ -86,7 +59,9 @@ final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource
         ClusterDirectory directory = ClusterInitializer.initializeCluster(Path.of(arguments[0]), spec);
         var benchmark = new ChunkStoreBenchmark(directory);
         var admin = new StoreAdminClient(
-                startNode(directory, NodeRuntime.ADMIN_ID).getContext(), WORLD, new MutablePartitionView(0));
+                BenchmarkStore.startNode(directory, NodeRuntime.ADMIN_ID).getContext(),
+                WORLD,
+                new MutablePartitionView(0));
         var plan = new GenerationPlan(List.of(new GenerationPlan.Region(ChunkRectangle.ofWorld(WORLD), 0)));
         measureRate(
                 "generated chunks",
@@ -95,19 +70,12 @@ final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource
             measureRate("deltas offered at " + deltasPerSecond, () -> benchmark.applyDeltas(deltasPerSecond));
         }
         List<NodeRuntime> gateways = IntStream.range(0, GATEWAY_COUNT)
-                .mapToObj(index -> startNode(directory, new NodeId(Role.GATEWAY, index)))
+                .mapToObj(index -> BenchmarkStore.startNode(directory, new NodeId(Role.GATEWAY, index)))
                 .toList();
         for (int run = 0; run < 3; run++) {
             measureRate("snapshots", () -> benchmark.subscribeToWorld(gateways));
         }
         System.exit(0);
-    }
-
-    private static NodeRuntime startNode(ClusterDirectory directory, NodeId nodeId) {
-        return new NodeRuntime(directory, nodeId, failure -> {
-            failure.printStackTrace();
-            Runtime.getRuntime().halt(1);
-        });
     }
 
     private static void measureRate(String name, LongSupplier work) {
@@ -130,9 +98,6 @@ final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource
         CompletableFuture<Long> previousMessage = CompletableFuture.completedFuture(0L);
         for (int index = 0; index < latencies.length; index++) {
             LockSupport.parkNanos(startNanos + index * 1_000_000_000L / MESSAGES_PER_SECOND - System.nanoTime());
-            while (isPaused) {
-                LockSupport.parkNanos(1_000_000);
-            }
             CompletableFuture<Long> message = submitMessage(deltasPerSecond / MESSAGES_PER_SECOND);
             latencies[index] = previousMessage.join();
             previousMessage = message;
@@ -153,13 +118,12 @@ final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource
                     records.computeIfAbsent(WORLD.getPartition(delta.resourceId()), _ -> new ByteWriter()), delta);
         }
         long submitNanos = System.nanoTime();
-        return store.submitTask(() -> {
-            position++;
-            records.forEach(
-                    (partition, deltas) -> feedListener.onRecord(partition, position, position, deltas.toByteArray()));
-            followedPartitions.keySet().forEach(partition -> feedListener.onWatermark(partition, position));
-            return System.nanoTime() - submitNanos;
-        });
+        return store.submitMessage((listener, position) -> {
+                    records.forEach((partition, deltas) ->
+                            listener.onRecord(partition, position + 1, position + 1, deltas.toByteArray()));
+                    return position + 1;
+                })
+                .thenApply(_ -> System.nanoTime() - submitNanos);
     }
 
     /** Half of the deltas set a player's slot and half a block. The busiest 1% of resources get 10% of them. */
@@ -202,53 +166,6 @@ final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource
         closeTasks.forEach(Runnable::run);
         return chunkCount;
     }
-
-    @Override
-    public void followPartition(int partition, long startPosition) {
-        followedPartitions.put(partition, startPosition);
-    }
-
-    @Override
-    public void unfollowPartition(int partition) {
-        followedPartitions.remove(partition);
-    }
-
-    @Override
-    public long getLogPosition() {
-        return position;
-    }
-
-    @Override
-    public void setPaused(boolean newIsPaused) {
-        isPaused = newIsPaused;
-    }
-
-    @Override
-    public void reportFlushed(int partition, long flushedPosition) {}
-
-    @Override
-    public void reportUnverified(int partition, long flushedPosition) {}
-
-    @Override
-    public ComparisonLog getComparisonLog() {
-        return this;
-    }
-
-    @Override
-    public void appendPartitionMarker(int partition, boolean evictsFences, LongConsumer callback) {}
-
-    @Override
-    public void reportAssessment(
-            int partition,
-            long branchPosition,
-            long markerPosition,
-            Optional<PartitionHistory.StopReason> stopReason) {}
-
-    @Override
-    public void setMismatchListener(IntConsumer mismatchListener) {}
-
-    @Override
-    public void reportLost(int partition) {}
 
     @Override
     public void onSnapshot(ResourceImage image, long snapshotPosition) {
