@@ -3,79 +3,118 @@ package dev.wildhearth.world;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.world.Mutation.SetBlock;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chunk's changed blocks. A few are kept in a hash map, which is small. Many are kept in arrays of consecutive
- * blocks, in which the neighbors that an explosion changes share cache lines.
+ * A chunk's changed blocks. A few are kept in one sorted array, which is small, and is also their encoding's order. Many
+ * are kept in arrays of consecutive blocks, so that an insertion moves nothing.
  */
 final class BlockChangeTable {
     static final int UNCHANGED = -1;
 
-    private static final int MAX_HASHED_COUNT = 1536;
-    private static final int HASHED_ENTRY_BYTES = 16;
+    private static final int MAX_SORTED_COUNT = 1536;
+    private static final int MIN_SORTED_CAPACITY = 8;
     private static final int PAGE_BLOCK_COUNT = 64;
     private static final int PAGE_COUNT = (1 << 16) / PAGE_BLOCK_COUNT;
     private static final int PAGE_BYTES = 16 + Integer.BYTES * PAGE_BLOCK_COUNT;
 
-    /** Null once the changes are in {@link #pages}. */
-    private @Nullable Int2IntOpenHashMap hashedTypes = new Int2IntOpenHashMap(4);
+    /** The first {@link #size} are packed by {@link SetBlock#pack}, by ascending index. Unused once {@link #pages} exist. */
+    private int[] sortedChanges;
 
     private int @Nullable [] @Nullable [] pages;
-    private int pagedChangeCount;
+    private int size;
     private int allocatedPageCount;
+
+    BlockChangeTable() {
+        this(0);
+    }
+
+    BlockChangeTable(int expectedCount) {
+        sortedChanges = new int[Math.min(expectedCount, MAX_SORTED_COUNT) + MIN_SORTED_CAPACITY];
+    }
 
     /** Returns the block's new type, or {@link #UNCHANGED}. */
     int getType(int blockIndex) {
-        if (hashedTypes != null) {
-            return hashedTypes.getOrDefault(blockIndex, UNCHANGED);
+        if (pages == null) {
+            int index = findInsertionIndex(blockIndex);
+            return isChangeOf(index, blockIndex) ? sortedChanges[index] >>> 16 : UNCHANGED;
         }
-        int[] page = requireNonNull(pages)[blockIndex / PAGE_BLOCK_COUNT];
+        int[] page = pages[blockIndex / PAGE_BLOCK_COUNT];
         return page == null ? UNCHANGED : page[blockIndex % PAGE_BLOCK_COUNT];
     }
 
     void setType(int blockIndex, int blockType) {
-        if (hashedTypes == null) {
+        if (pages != null) {
             setPagedType(blockIndex, blockType);
             return;
         }
-        hashedTypes.put(blockIndex, blockType);
-        if (hashedTypes.size() > MAX_HASHED_COUNT) {
-            pages = new int[PAGE_COUNT][];
-            hashedTypes.int2IntEntrySet().fastForEach(entry -> setPagedType(entry.getIntKey(), entry.getIntValue()));
-            hashedTypes = null;
+        int index = findInsertionIndex(blockIndex);
+        if (!isChangeOf(index, blockIndex)) {
+            sortedChanges = IntArrays.grow(sortedChanges, size + 1);
+            if (index < size) {
+                System.arraycopy(sortedChanges, index, sortedChanges, index + 1, size - index);
+            }
+            size++;
+        }
+        sortedChanges[index] = new SetBlock(blockIndex, blockType).pack();
+        if (size > MAX_SORTED_COUNT) {
+            moveToPages();
         }
     }
 
     int size() {
-        return hashedTypes == null ? pagedChangeCount : hashedTypes.size();
+        return size;
     }
 
     long estimateHeapBytes() {
-        return hashedTypes == null ? (long) PAGE_BYTES * allocatedPageCount : (long) HASHED_ENTRY_BYTES * size();
+        return pages == null ? (long) Integer.BYTES * sortedChanges.length : (long) PAGE_BYTES * allocatedPageCount;
     }
 
-    /** Returns the changes, each packed by {@link SetBlock#pack}. */
+    /** Returns the changes by ascending block index, each packed by {@link SetBlock#pack}. */
     int[] packChanges() {
-        var packedChanges = new IntArrayList(size());
-        if (hashedTypes != null) {
-            hashedTypes
-                    .int2IntEntrySet()
-                    .fastForEach(
-                            entry -> packedChanges.add(new SetBlock(entry.getIntKey(), entry.getIntValue()).pack()));
+        if (pages == null) {
+            return Arrays.copyOf(sortedChanges, size);
         }
-        for (int pageIndex = 0; pages != null && pageIndex < PAGE_COUNT; pageIndex++) {
+        int[] packedChanges = new int[size];
+        int count = 0;
+        for (int pageIndex = 0; pageIndex < PAGE_COUNT; pageIndex++) {
             int[] page = pages[pageIndex];
             for (int offset = 0; page != null && offset < PAGE_BLOCK_COUNT; offset++) {
                 if (page[offset] != UNCHANGED) {
-                    packedChanges.add(new SetBlock(pageIndex * PAGE_BLOCK_COUNT + offset, page[offset]).pack());
+                    packedChanges[count++] = new SetBlock(pageIndex * PAGE_BLOCK_COUNT + offset, page[offset]).pack();
                 }
             }
         }
-        return packedChanges.toIntArray();
+        return packedChanges;
+    }
+
+    /** Returns the number of sorted changes below {@code blockIndex}. The search has no branch that depends on them. */
+    private int findInsertionIndex(int blockIndex) {
+        if (size == 0 || (char) sortedChanges[size - 1] < blockIndex) {
+            return size;
+        }
+        int lowIndex = 0;
+        for (int count = size; count > 1; count -= count / 2) {
+            int isBelowMask = ((char) sortedChanges[lowIndex + count / 2 - 1] - blockIndex) >> 31;
+            lowIndex += (count / 2) & isBelowMask;
+        }
+        return lowIndex;
+    }
+
+    private boolean isChangeOf(int index, int blockIndex) {
+        return index < size && (char) sortedChanges[index] == blockIndex;
+    }
+
+    private void moveToPages() {
+        int[] changes = packChanges();
+        pages = new int[PAGE_COUNT][];
+        sortedChanges = IntArrays.EMPTY_ARRAY;
+        size = 0;
+        for (int change : changes) {
+            setPagedType((char) change, change >>> 16);
+        }
     }
 
     private void setPagedType(int blockIndex, int blockType) {
@@ -86,7 +125,7 @@ final class BlockChangeTable {
             pages[blockIndex / PAGE_BLOCK_COUNT] = page;
             allocatedPageCount++;
         }
-        pagedChangeCount += page[blockIndex % PAGE_BLOCK_COUNT] == UNCHANGED ? 1 : 0;
+        size += page[blockIndex % PAGE_BLOCK_COUNT] == UNCHANGED ? 1 : 0;
         page[blockIndex % PAGE_BLOCK_COUNT] = blockType;
     }
 }

@@ -1,10 +1,13 @@
 package dev.wildhearth.world;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.world.Mutation.SetBlock;
 import dev.wildhearth.world.Mutation.SetBlockData;
 import dev.wildhearth.world.Mutation.SetBlockUpdate;
 import dev.wildhearth.world.Mutation.SetMachine;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -131,11 +134,14 @@ public final class Chunk extends Resource {
     }
 
     List<MachineTicks.Entry> listMachineTicks() {
-        return machineTicks == null
-                ? List.of()
-                : machineTicks.asMap().values().stream()
-                        .flatMap(MachineTicks::streamEntries)
-                        .toList();
+        if (machineTicks == null) {
+            return List.of();
+        }
+        var entries = new ArrayList<MachineTicks.Entry>(machineTicks.size());
+        for (int index = 0; index < machineTicks.size(); index++) {
+            entries.addAll(requireNonNull(machineTicks.getValueAt(index)).listEntries());
+        }
+        return entries;
     }
 
     void addMachineTicks(MachineTicks.Entry entry) {
@@ -211,6 +217,14 @@ public final class Chunk extends Resource {
             case SetBlockUpdate set -> new SetBlockUpdate(set.blockIndex(), blockUpdates.getDueTick(set.blockIndex()));
             default -> super.computeInverse(mutation);
         };
+    }
+
+    /** Replaces the block changes with {@code changes}, each packed by {@link SetBlock#pack}. */
+    void restoreBlockChanges(long[] changes) {
+        blockChanges = changes.length == 0 ? null : new BlockChangeTable(changes.length);
+        for (long change : changes) {
+            setBlock((char) change, (int) change >>> 16);
+        }
     }
 
     private void setBlock(int blockIndex, int blockType) {

@@ -1,5 +1,8 @@
 package dev.wildhearth.world;
 
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.DecodingException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,28 @@ public final class Container {
         var stacks = new ItemStack[getUsedSlotCount()];
         Arrays.setAll(stacks, this::getSlot);
         return Arrays.asList(stacks);
+    }
+
+    /** Writes {@link #getSlots} as a derived codec would. */
+    void writeSlots(ByteWriter writer) {
+        int slotCount = getUsedSlotCount();
+        writer.writeInt(slotCount);
+        for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+            long slot = slots[slotIndex];
+            writer.writeInt((int) (slot >>> 32));
+            writer.writeInt((int) slot);
+            writer.writeLong(slot == 0 ? 0 : getUniqueId(slotIndex));
+        }
+    }
+
+    void readSlots(ByteReader reader) {
+        int slotCount = reader.readLength();
+        if (slotCount > spec.slotCount()) {
+            throw new DecodingException("too many slots: slotCount=%d spec=%s".formatted(slotCount, spec));
+        }
+        for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+            setSlot(slotIndex, MutationCodec.readStack(reader));
+        }
     }
 
     int prefetchSlots() {

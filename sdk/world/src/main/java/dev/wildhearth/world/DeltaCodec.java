@@ -8,15 +8,15 @@ import dev.wildhearth.codec.Tag;
 import java.util.ArrayList;
 
 /**
- * The stored encoding of a {@link ResourceDelta}, with direct calls for the frequent mutations. Every edit passes
- * through it once on a worker and three times on stores, and a derived codec makes three indirect calls per mutation.
+ * The stored encoding of a {@link ResourceDelta}, with direct calls for the frequent mutations. See also
+ * {@link MutationCodec}.
  *
  * <p>Format 1, which release 0.1.0 wrote, has no machine owner and no old values, and is still used for a delta without
  * either. Format 2 has {@link #FORMAT_2_MARKER} and those two fields before the delta count.
  */
 final class DeltaCodec implements Codec<ResourceDelta> {
     /** No edit with a delta has this delta count. */
-    private static final int FORMAT_2_MARKER = 0;
+    static final int FORMAT_2_MARKER = 0;
 
     private static final Codec<Mutation> MUTATION_CODEC = Codecs.derive(Mutation.class);
     private static final Variant<Mutation.SetBlock> SET_BLOCK = Variant.of(Mutation.SetBlock.class);
@@ -37,19 +37,7 @@ final class DeltaCodec implements Codec<ResourceDelta> {
 
     @Override
     public void write(ByteWriter writer, ResourceDelta delta) {
-        writer.writeLong(delta.resourceId().value());
-        writer.writeLong(delta.version());
-        writer.writeLong(delta.token().value());
-        ResourceDelta.Cause cause = delta.cause();
-        writer.writeLong(cause.playerId());
-        writer.writeLong(cause.sequenceNumber());
-        writer.writeInt(cause.ruleId());
-        if (cause.machineOwnerId() != 0 || delta.oldValues().length > 0) {
-            writer.writeInt(FORMAT_2_MARKER);
-            writer.writeLong(cause.machineOwnerId());
-            writer.writeBytes(delta.oldValues());
-        }
-        writer.writeInt(cause.deltaCount());
+        writeHeader(writer, delta.resourceId(), delta.version(), delta.token(), delta.cause(), delta.oldValues());
         writer.writeInt(delta.mutations().size());
         for (Mutation mutation : delta.mutations()) {
             switch (mutation) {
@@ -60,6 +48,28 @@ final class DeltaCodec implements Codec<ResourceDelta> {
                 default -> MUTATION_CODEC.write(writer, mutation);
             }
         }
+    }
+
+    /** Writes all that precedes the mutation count. {@link DeltaOutline} reads it too. */
+    static void writeHeader(
+            ByteWriter writer,
+            ResourceId id,
+            long version,
+            FencingToken token,
+            ResourceDelta.Cause cause,
+            byte[] oldValues) {
+        writer.writeLong(id.value());
+        writer.writeLong(version);
+        writer.writeLong(token.value());
+        writer.writeLong(cause.playerId());
+        writer.writeLong(cause.sequenceNumber());
+        writer.writeInt(cause.ruleId());
+        if (cause.machineOwnerId() != 0 || oldValues.length > 0) {
+            writer.writeInt(FORMAT_2_MARKER);
+            writer.writeLong(cause.machineOwnerId());
+            writer.writeBytes(oldValues);
+        }
+        writer.writeInt(cause.deltaCount());
     }
 
     @Override
@@ -81,9 +91,7 @@ final class DeltaCodec implements Codec<ResourceDelta> {
         var cause = new ResourceDelta.Cause(playerId, sequenceNumber, ruleId, deltaCount, machineOwnerId);
         int mutationCount = reader.readLength();
         var mutations = new ArrayList<Mutation>(mutationCount);
-        while (mutations.size() < mutationCount) {
-            mutations.add(MUTATION_CODEC.read(reader));
-        }
+        MutationCodec.readMutations(reader, mutationCount, mutations);
         return new ResourceDelta(resourceId, version, token, cause, mutations, oldValues);
     }
 }

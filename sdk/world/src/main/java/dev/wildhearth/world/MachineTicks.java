@@ -38,8 +38,12 @@ record MachineTicks(int blockIndex, long lastTick, List<Gap> gaps) {
 
     /** Requires {@link #allowsStep}. */
     MachineTicks withStep(long tick, int periodTicks) {
-        Gap currentGap =
-                gaps.stream().filter(gap -> gap.containsTick(tick)).findFirst().orElse(null);
+        Gap currentGap = gaps.isEmpty()
+                ? null
+                : gaps.stream()
+                        .filter(gap -> gap.containsTick(tick))
+                        .findFirst()
+                        .orElse(null);
         long previousTick = currentGap == null ? lastTick : currentGap.startTick();
         List<Gap> newGaps = currentGap == null
                 ? gaps
@@ -62,10 +66,12 @@ record MachineTicks(int blockIndex, long lastTick, List<Gap> gaps) {
                 : withGap(entry.lastTick(), gaps.stream(), new Gap(entry.gapStartTick(), entry.gapEndTick()));
     }
 
-    Stream<Entry> streamEntries() {
+    List<Entry> listEntries() {
         return gaps.isEmpty()
-                ? Stream.of(new Entry(blockIndex, lastTick, 0, 0))
-                : gaps.stream().map(gap -> new Entry(blockIndex, lastTick, gap.startTick(), gap.endTick()));
+                ? List.of(new Entry(blockIndex, lastTick, 0, 0))
+                : gaps.stream()
+                        .map(gap -> new Entry(blockIndex, lastTick, gap.startTick(), gap.endTick()))
+                        .toList();
     }
 
     private MachineTicks withGap(long newLastTick, Stream<Gap> earlierGaps, Gap gap) {

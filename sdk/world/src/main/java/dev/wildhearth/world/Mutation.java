@@ -9,7 +9,7 @@ public sealed interface Mutation {
     sealed interface Reversible extends Mutation {}
 
     /** Sets a block of a chunk. */
-    @Tag(1)
+    @Tag(MutationCodec.SET_BLOCK)
     record SetBlock(int blockIndex, int blockType) implements Reversible {
         public SetBlock {
             if ((blockIndex | blockType) >>> 16 != 0) {
@@ -30,7 +30,7 @@ public sealed interface Mutation {
     }
 
     /** Sets a slot. {@code containerKey} is a block index, or {@link PlayerRecord#INVENTORY_KEY}. */
-    @Tag(2)
+    @Tag(MutationCodec.SET_SLOT)
     record SetSlot(int containerKey, int slotIndex, ItemStack stack) implements Reversible {}
 
     /** Creates, resizes or removes a container. Every slot that this removes is already empty. */
@@ -61,7 +61,7 @@ public sealed interface Mutation {
     record SetBlockUpdate(int blockIndex, long dueTick) implements Reversible {}
 
     /** Records that the machine at {@code blockIndex} has made its step of {@code tick}. */
-    @Tag(22)
+    @Tag(MutationCodec.RECORD_MACHINE_STEP)
     record RecordMachineStep(int blockIndex, long tick) implements Mutation {}
 
     /** Records that this edit of {@code playerId} has created the container at {@code blockIndex}. */
@@ -77,7 +77,7 @@ public sealed interface Mutation {
     record SetPosition(BlockPosition position) implements Mutation {}
 
     /** Consumes a player's next sequence number. */
-    @Tag(8)
+    @Tag(MutationCodec.RECORD_OUTCOME)
     record RecordOutcome(long sequenceNumber, Outcome outcome) implements Mutation {}
 
     /** Records that a player was at {@code position} at {@code unixMillis}. The next login's travel counts from there. */

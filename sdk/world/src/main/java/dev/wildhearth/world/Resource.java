@@ -2,6 +2,10 @@ package dev.wildhearth.world;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetSlot;
@@ -21,6 +25,7 @@ public abstract sealed class Resource permits Chunk, NamedResource, PlayerRecord
     public static final int PREFETCH_COUNT = 48;
 
     static final int ENTRY_OVERHEAD_BYTES = 64;
+    private static final Codec<ContainerSpec> SPEC_CODEC = Codecs.derive(ContainerSpec.class);
     private static final int SLOT_BYTES = 16;
     private static final int OBJECT_OVERHEAD_BYTES = 384;
 
@@ -66,6 +71,36 @@ public abstract sealed class Resource permits Chunk, NamedResource, PlayerRecord
     /** Returns the containers in ascending key order. The view is valid until the next mutation. */
     public Int2ObjectMap<Container> getContainers() {
         return containers.asMap();
+    }
+
+    /** Returns the containers' keys and slot counts, alternating. */
+    public int[] listSlotCounts() {
+        int[] slotCounts = new int[2 * containers.size()];
+        for (int index = 0; index < containers.size(); index++) {
+            slotCounts[2 * index] = containers.getKeyAt(index);
+            slotCounts[2 * index + 1] =
+                    requireNonNull(containers.getValueAt(index)).getSpec().slotCount();
+        }
+        return slotCounts;
+    }
+
+    /** Writes a list of each container's key, specification and slots. */
+    void writeContainers(ByteWriter writer) {
+        writer.writeInt(containers.size());
+        for (int index = 0; index < containers.size(); index++) {
+            Container container = requireNonNull(containers.getValueAt(index));
+            writer.writeInt(containers.getKeyAt(index));
+            SPEC_CODEC.write(writer, container.getSpec());
+            container.writeSlots(writer);
+        }
+    }
+
+    void readContainers(ByteReader reader) {
+        for (int count = reader.readLength(); count > 0; count--) {
+            int containerKey = reader.readInt();
+            setContainer(containerKey, Optional.of(SPEC_CODEC.read(reader)));
+            requireNonNull(getContainer(containerKey)).readSlots(reader);
+        }
     }
 
     /** Returns a copy of all custom data. */

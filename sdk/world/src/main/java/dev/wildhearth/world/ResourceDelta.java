@@ -45,7 +45,11 @@ public record ResourceDelta(
         }
 
         public boolean isMachineStep() {
-            return playerId == 0 && !isUndoStep();
+            return isMachineStep(playerId, ruleId);
+        }
+
+        static boolean isMachineStep(long playerId, int ruleId) {
+            return playerId == 0 && ruleId != UNDO_RULE_ID;
         }
     }
 

@@ -1,8 +1,7 @@
 package dev.wildhearth.world;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
@@ -12,7 +11,6 @@ import dev.wildhearth.world.Mutation.SetBlock;
 import dev.wildhearth.world.Mutation.SetBlockData;
 import dev.wildhearth.world.Mutation.SetBlockUpdate;
 import dev.wildhearth.world.Mutation.SetConnection;
-import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.Mutation.SetPosition;
@@ -29,17 +27,15 @@ import java.util.Optional;
  * @param terrain from the same copy as {@code state}, because copies compact their blocks independently
  */
 public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain, byte[] customData) {
-    private static final Codec<State> STATE_CODEC = Codecs.derive(State.class);
+    private static final int INITIAL_STATE_CAPACITY = 256;
+    private static final Codec<Details> DETAILS_CODEC = Codecs.derive(Details.class);
     private static final Codec<List<SetCustomData>> CUSTOM_DATA_CODEC =
             Codecs.createListCodec(Codecs.derive(SetCustomData.class));
 
     /** What viewers get of a chunk. Its changes are relative to the terrain, each packed by {@link SetBlock#pack}. */
     public record BlockState(long version, long blockVersion, int[] blockChanges, List<SetBlockData> publicData) {}
 
-    record State(long version, List<ContainerState> containers, Details details) {}
-
-    record ContainerState(int key, ContainerSpec spec, List<ItemStack> slots) {}
-
+    /** The last part of a state. It follows the version and {@linkplain Resource#writeContainers the containers}. */
     sealed interface Details {}
 
     @Tag(1)
@@ -91,13 +87,13 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             case PlayerRecord player -> captureDetails(player);
             case NamedResource _ -> new NamedRecordDetails();
         };
-        return STATE_CODEC.encode(new State(resource.version, captureContainers(resource), details));
+        return encodeState(resource, true, details);
     }
 
     /** Encodes the state of {@code chunk} without its block changes, which depend on when a copy was compacted. */
     public static byte[] encodeStateWithoutBlocks(Chunk chunk) {
         var details = new ChunkDetails(chunk.blockVersion, new long[0], captureMachines(chunk));
-        return STATE_CODEC.encode(new State(chunk.version, captureContainers(chunk), extendDetails(details, chunk)));
+        return encodeState(chunk, true, extendDetails(details, chunk));
     }
 
     /** Encodes only the blocks of {@code chunk} and their public data. */
@@ -107,7 +103,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
                 ? blocks
                 : new ExtendedChunkDetails(
                         blocks, chunk.getBlockData().listEntries(BlockDataTable.PUBLIC_PREFIX), List.of());
-        return STATE_CODEC.encode(new State(chunk.version, List.of(), details));
+        return encodeState(chunk, false, details);
     }
 
     public static byte[] encodeCustomData(Resource resource) {
@@ -136,17 +132,18 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return state.length == 0 ? 0 : new ByteReader(state).readLong();
     }
 
-    /** Decodes what {@link #encodeBlockState} has, without building a {@link Chunk}. */
+    /** Decodes what {@link #encodeBlockState} has, without building a table of the block changes. */
     public BlockState readBlockState() {
         if (state.length == 0) {
             return new BlockState(0, 0, new int[0], List.of());
         }
-        State decoded = STATE_CODEC.decode(state);
-        Details baseDetails = switch (decoded.details()) {
+        Resource decoded = Resource.createInitial(resourceId);
+        Details storedDetails = decodeState(decoded);
+        Details baseDetails = switch (storedDetails) {
             case ChunkDetailsWithInstallations withInstallations ->
                 withInstallations.details().details();
             case ChunkDetailsWithMachineTicks withTicks -> withTicks.details();
-            default -> decoded.details();
+            default -> storedDetails;
         };
         List<SetBlockData> publicData = List.of();
         if (baseDetails instanceof ExtendedChunkDetails extended) {
@@ -159,7 +156,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         }
         int[] blockChanges = new int[details.blockChanges().length];
         Arrays.setAll(blockChanges, index -> (int) details.blockChanges()[index]);
-        return new BlockState(decoded.version(), details.blockVersion(), blockChanges, publicData);
+        return new BlockState(decoded.version, details.blockVersion(), blockChanges, publicData);
     }
 
     public long getByteCount() {
@@ -170,7 +167,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     public Resource toResource() {
         Resource resource = Resource.createInitial(resourceId);
         if (state.length > 0) {
-            restoreState(resource, STATE_CODEC.decode(state));
+            restoreDetails(resource, decodeState(resource));
         }
         decodeCustomData(customData).forEach(resource::apply);
         if (terrain.length > 0 && resource instanceof Chunk chunk) {
@@ -179,15 +176,35 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return resource;
     }
 
-    private static List<ContainerState> captureContainers(Resource resource) {
-        var containers = new ArrayList<ContainerState>();
-        resource.getContainers()
-                .forEach((key, container) ->
-                        containers.add(new ContainerState(key, container.getSpec(), container.getSlots())));
-        return containers;
+    private static byte[] encodeState(Resource resource, boolean includesContainers, Details details) {
+        var writer = new ByteWriter(INITIAL_STATE_CAPACITY);
+        writer.writeLong(resource.version);
+        if (includesContainers) {
+            resource.writeContainers(writer);
+        } else {
+            writer.writeInt(0);
+        }
+        DETAILS_CODEC.write(writer, details);
+        return writer.toByteArray();
+    }
+
+    /** Gives {@code resource} the version and the containers of {@link #state}, and returns the rest. */
+    private Details decodeState(Resource resource) {
+        var reader = new ByteReader(state);
+        resource.version = reader.readLong();
+        resource.readContainers(reader);
+        Details details = DETAILS_CODEC.read(reader);
+        if (reader.hasRemaining()) {
+            throw new DecodingException(
+                    "trailing bytes: offset=%d length=%d".formatted(reader.getOffset(), state.length));
+        }
+        return details;
     }
 
     private static List<SetMachine> captureMachines(Chunk chunk) {
+        if (chunk.getMachines().isEmpty()) {
+            return List.of();
+        }
         var machines = new ArrayList<SetMachine>();
         chunk.getMachines()
                 .forEach((blockIndex, machine) -> machines.add(new SetMachine(blockIndex, Optional.of(machine))));
@@ -197,7 +214,9 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     private static ChunkDetails captureDetails(Chunk chunk, List<SetMachine> machines) {
         int[] changes = chunk.getBlockChanges();
         long[] unsignedChanges = new long[changes.length];
-        Arrays.setAll(unsignedChanges, index -> Integer.toUnsignedLong(changes[index]));
+        for (int index = 0; index < changes.length; index++) {
+            unsignedChanges[index] = Integer.toUnsignedLong(changes[index]);
+        }
         return new ChunkDetails(chunk.blockVersion, unsignedChanges, machines);
     }
 
@@ -235,12 +254,6 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
                 .orElse(details);
     }
 
-    private static void restoreState(Resource resource, State state) {
-        resource.version = state.version();
-        state.containers().forEach(container -> restoreContainer(resource, container));
-        restoreDetails(resource, state.details());
-    }
-
     private static void restoreDetails(Resource resource, Details storedDetails) {
         switch (storedDetails) {
             case ChunkDetails details when resource instanceof Chunk chunk -> restoreChunk(chunk, details);
@@ -276,9 +289,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
 
     private static void restoreChunk(Chunk chunk, ChunkDetails details) {
         chunk.blockVersion = details.blockVersion();
-        for (long blockChange : details.blockChanges()) {
-            chunk.apply(SetBlock.unpack((int) blockChange));
-        }
+        chunk.restoreBlockChanges(details.blockChanges());
         details.machines().forEach(chunk::apply);
     }
 
@@ -293,17 +304,5 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         details.position().map(SetPosition::new).ifPresent(player::apply);
         player.lastSequenceNumber = details.lastSequenceNumber();
         player.unsavedOutcomes.addAll(details.unsavedOutcomes());
-    }
-
-    private static void restoreContainer(Resource resource, ContainerState state) {
-        if (state.slots().size() > state.spec().slotCount()) {
-            throw new DecodingException("too many slots: slotCount=%d spec=%s"
-                    .formatted(state.slots().size(), state.spec()));
-        }
-        resource.apply(new SetContainer(state.key(), Optional.of(state.spec())));
-        Container container = requireNonNull(resource.getContainer(state.key()));
-        for (int slotIndex = 0; slotIndex < state.slots().size(); slotIndex++) {
-            container.setSlot(slotIndex, state.slots().get(slotIndex));
-        }
     }
 }

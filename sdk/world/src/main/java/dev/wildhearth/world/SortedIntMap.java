@@ -53,8 +53,14 @@ final class SortedIntMap<V> {
         return Int2ObjectMaps.unmodifiable(new Int2ObjectArrayMap<V>(keys, values, size));
     }
 
+    int getKeyAt(int index) {
+        return keys[index];
+    }
+
+    /** Returns null if {@code index} is negative. */
     @SuppressWarnings("unchecked")
-    private @Nullable V getValueAt(int index) {
+    @Nullable
+    V getValueAt(int index) {
         return index < 0 ? null : (V) values[index];
     }
 

@@ -46,7 +46,7 @@ class MachineTicksTest {
 
     private static MachineTicks decodeEntries(MachineTicks ticks) {
         MachineTicks decodedTicks = MachineTicks.createInitial(ticks.blockIndex());
-        for (MachineTicks.Entry entry : ticks.streamEntries().toList()) {
+        for (MachineTicks.Entry entry : ticks.listEntries()) {
             decodedTicks = decodedTicks.withEntry(entry);
         }
         return decodedTicks;
