@@ -7,10 +7,12 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,7 +26,8 @@ public final class PartitionMachines {
     /** A listing ends with the chunk that reaches this many machines, which bounds the size of a reply. */
     private static final int MAX_LISTED_MACHINE_COUNT = 4096;
 
-    private final Long2ObjectAVLTreeMap<MachineIndex.ChunkListing> listingsByChunk = new Long2ObjectAVLTreeMap<>();
+    /** By chunk id: the digest, then each entry's block index and schedule. As objects they would be most of a store's heap. */
+    private final Long2ObjectOpenHashMap<long[]> listingsByChunk = new Long2ObjectOpenHashMap<>();
 
     /** Every worker asks for the areas after a restart, and each listing would visit all machines. */
     private long @Nullable [] cachedAreas;
@@ -37,7 +40,7 @@ public final class PartitionMachines {
     }
 
     void restoreRow(Row row) {
-        listingsByChunk.put(row.key(), createListing(new ResourceId(row.key()), CODEC.decode(row.value())));
+        listingsByChunk.put(row.key(), packListing(CODEC.decode(row.value())));
         cachedAreas = null;
     }
 
@@ -45,13 +48,12 @@ public final class PartitionMachines {
     public boolean updateChunk(Chunk chunk) {
         long key = chunk.getId().value();
         List<MachineIndex.Entry> entries = listEntries(chunk);
-        MachineIndex.ChunkListing previous = entries.isEmpty()
-                ? listingsByChunk.remove(key)
-                : listingsByChunk.put(key, createListing(chunk.getId(), entries));
+        long[] listing = entries.isEmpty() ? null : packListing(entries);
+        long[] previous = listing == null ? listingsByChunk.remove(key) : listingsByChunk.put(key, listing);
         if ((previous == null) != entries.isEmpty()) {
             cachedAreas = null;
         }
-        return !entries.equals(previous == null ? List.of() : previous.entries());
+        return !Arrays.equals(listing, previous);
     }
 
     public MachineIndex.Listing listMachines(AreaId areaId, List<MachineIndex.KnownChunk> knownChunks) {
@@ -60,17 +62,19 @@ public final class PartitionMachines {
         for (MachineIndex.KnownChunk known : knownChunks) {
             knownDigests.put(known.chunkId(), known.digest());
             if (!listingsByChunk.containsKey(known.chunkId().value())) {
-                changedChunks.add(createListing(known.chunkId(), List.of()));
+                changedChunks.add(new MachineIndex.ChunkListing(known.chunkId(), 0, List.of()));
             }
         }
         int machineCount = 0;
         long endKey = new AreaId(areaId.mortonCode() + 1).getFirstChunk().value();
-        for (MachineIndex.ChunkListing chunk :
-                listingsByChunk.subMap(areaId.getFirstChunk().value(), endKey).values()) {
-            if (!Long.valueOf(chunk.digest()).equals(knownDigests.get(chunk.chunkId()))) {
+        for (long key = areaId.getFirstChunk().value(); key < endKey; key++) {
+            var chunkId = new ResourceId(key);
+            long[] listing = chunkId.isChunk() ? listingsByChunk.get(key) : null;
+            if (listing != null && !Long.valueOf(listing[0]).equals(knownDigests.get(chunkId))) {
                 if (machineCount >= MAX_LISTED_MACHINE_COUNT) {
                     return new MachineIndex.Listing(changedChunks, false);
                 }
+                MachineIndex.ChunkListing chunk = unpackListing(chunkId, listing);
                 machineCount += chunk.entries().size();
                 changedChunks.add(chunk);
             }
@@ -85,20 +89,33 @@ public final class PartitionMachines {
                     .keySet()
                     .longStream()
                     .map(key -> AreaId.ofChunk(new ResourceId(key)).mortonCode())
+                    .sorted()
                     .distinct()
                     .toArray();
         }
         return cachedAreas;
     }
 
-    private static MachineIndex.ChunkListing createListing(ResourceId chunkId, List<MachineIndex.Entry> entries) {
-        long digest = 0;
+    private static long[] packListing(List<MachineIndex.Entry> entries) {
+        long[] listing = new long[1 + 2 * entries.size()];
+        int index = 1;
         for (MachineIndex.Entry entry : entries) {
             long schedule = ((long) entry.schedule().periodTicks() << Integer.SIZE)
                     | entry.schedule().phaseTicks();
-            digest = HashCommon.murmurHash3(HashCommon.murmurHash3(digest + entry.blockIndex()) + schedule);
+            listing[0] = HashCommon.murmurHash3(HashCommon.murmurHash3(listing[0] + entry.blockIndex()) + schedule);
+            listing[index++] = entry.blockIndex();
+            listing[index++] = schedule;
         }
-        return new MachineIndex.ChunkListing(chunkId, digest, entries);
+        return listing;
+    }
+
+    private static MachineIndex.ChunkListing unpackListing(ResourceId chunkId, long[] listing) {
+        var entries = new ArrayList<MachineIndex.Entry>(listing.length / 2);
+        for (int index = 1; index < listing.length; index += 2) {
+            var schedule = new Machine.Schedule((int) (listing[index + 1] >>> Integer.SIZE), (int) listing[index + 1]);
+            entries.add(new MachineIndex.Entry(chunkId, (int) listing[index], schedule));
+        }
+        return new MachineIndex.ChunkListing(chunkId, listing[0], entries);
     }
 
     private static List<MachineIndex.Entry> listEntries(Chunk chunk) {
