@@ -83,7 +83,7 @@ final class SteadyCostBenchmark {
                     store.getMetric("store_cache_bytes") / 1_000_000,
                     ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000);
         }
-        System.exit(0);
+        Runtime.getRuntime().halt(0);
     }
 
     /** Writes length-prefixed messages. An empty one follows those of the installation. */

@@ -26,6 +26,8 @@ public final class AuditChain {
     /** Below a power of two, so that the last record of a block rarely doubles the buffer. */
     private static final int BLOCK_BYTES = 28 << 10;
 
+    private static final int TYPICAL_RECORD_BYTES = 56;
+
     private final Table table;
     private final int partition;
     private final ArrayDeque<Segment> segments;
@@ -49,17 +51,26 @@ public final class AuditChain {
         lastPosition = summary.getLastPosition();
     }
 
-    void appendRecord(AuditRecord record) {
+    /** Returns the number of bytes appended. */
+    int appendRecord(AuditRecord record) {
         int startSize = block.size();
         if (startSize == 0) {
             AuditBlock.writeHeader(block, lastPosition);
         }
         AuditRecord.CODEC.write(block, record);
         lastPosition = record.position();
-        unflushedBytes += block.size() - startSize;
+        int byteCount = block.size() - startSize;
+        unflushedBytes += byteCount;
         if (block.size() >= BLOCK_BYTES) {
             finishBlock();
         }
+        return byteCount;
+    }
+
+    int prefetchBlockEnd() {
+        byte[] buffer = block.getBuffer();
+        return buffer[Math.min(block.size(), buffer.length - 1)]
+                + buffer[Math.min(block.size() + TYPICAL_RECORD_BYTES, buffer.length - 1)];
     }
 
     long getUnflushedBytes() {

@@ -3,7 +3,7 @@ package dev.wildhearth.chunkstore.audit;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
-import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.DeltaOutline;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,13 +15,6 @@ import java.util.stream.Stream;
  * It is stored and copied with the trail, so no wall clock decides a deletion.
  */
 public final class AuditTrail {
-    /** A delta of a record, and the end of its encoding in that record. */
-    public interface EncodedDelta {
-        ResourceDelta delta();
-
-        int endOffset();
-    }
-
     /**
      * What a partition's header records about its trail.
      *
@@ -72,12 +65,15 @@ public final class AuditTrail {
     }
 
     /** Returns the number of bytes appended. */
-    public long appendRecord(AuditRecord record, List<? extends EncodedDelta> deltas) {
-        long startBytes = getUnflushedBytes();
+    public long appendRecord(AuditRecord record, List<DeltaOutline> deltas) {
         RecordParts parts = RecordParts.splitDeltas(record.deltas(), deltas);
-        appendPart(playerChain, record, parts.playerPart());
-        appendPart(machineChain, record, parts.machinePart());
-        return getUnflushedBytes() - startBytes;
+        return appendPart(playerChain, record, parts.playerPart())
+                + appendPart(machineChain, record, parts.machinePart());
+    }
+
+    /** Loads what a record that starts with {@code delta} is appended to into the CPU cache. The result has no meaning. */
+    public int prefetchBlockEnd(DeltaOutline delta) {
+        return (delta.isMachineStep() ? machineChain : playerChain).prefetchBlockEnd();
     }
 
     /** Returns the position up to which the retention has deleted the records of {@code table}. */
@@ -114,9 +110,9 @@ public final class AuditTrail {
                 playerChain.getClockMillis());
     }
 
-    private static void appendPart(AuditChain chain, AuditRecord record, byte[] part) {
-        if (part.length > 0) {
-            chain.appendRecord(new AuditRecord(record.position(), record.wallClockMillis(), part));
-        }
+    private static long appendPart(AuditChain chain, AuditRecord record, byte[] part) {
+        return part.length == 0
+                ? 0
+                : chain.appendRecord(new AuditRecord(record.position(), record.wallClockMillis(), part));
     }
 }

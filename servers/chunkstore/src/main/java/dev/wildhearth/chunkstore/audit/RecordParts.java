@@ -2,7 +2,7 @@ package dev.wildhearth.chunkstore.audit;
 
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
-import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.DeltaOutline;
 import java.util.List;
 
 /**
@@ -14,17 +14,23 @@ import java.util.List;
 record RecordParts(byte[] playerPart, byte[] machinePart) {
     static final byte[] EMPTY_PART = new byte[0];
 
-    static RecordParts splitDeltas(byte[] encoding, List<? extends AuditTrail.EncodedDelta> deltas) {
+    static RecordParts splitDeltas(byte[] encoding, List<DeltaOutline> deltas) {
         if (findRunEnd(deltas, 0, false) == deltas.size()) {
             return new RecordParts(encoding, EMPTY_PART);
         }
-        var playerPart = new ByteWriter();
-        var machinePart = new ByteWriter();
+        if (findRunEnd(deltas, 0, true) == deltas.size()) {
+            var run = new ByteWriter(1 + ByteWriter.computePrefixedBytes(encoding));
+            run.writeInt(0);
+            run.writeBytes(encoding);
+            return new RecordParts(EMPTY_PART, run.getBuffer());
+        }
+        var playerPart = new ByteWriter(encoding.length);
+        var machinePart = new ByteWriter(encoding.length);
         int offset = 0;
         for (int index = 0; index < deltas.size(); ) {
-            boolean isMachineRun = isMachineDelta(deltas.get(index).delta());
+            boolean isMachineRun = isMachineDelta(deltas.get(index));
             index = findRunEnd(deltas, index, isMachineRun);
-            int runBytes = deltas.get(index - 1).endOffset() - offset;
+            int runBytes = deltas.get(index - 1).getEndOffset() - offset;
             if (isMachineRun) {
                 machinePart.writeInt(playerPart.size());
                 machinePart.writeInt(runBytes);
@@ -52,15 +58,15 @@ record RecordParts(byte[] playerPart, byte[] machinePart) {
         return encoding.toByteArray();
     }
 
-    private static int findRunEnd(List<? extends AuditTrail.EncodedDelta> deltas, int index, boolean isMachineRun) {
+    private static int findRunEnd(List<DeltaOutline> deltas, int index, boolean isMachineRun) {
         int endIndex = index;
-        while (endIndex < deltas.size() && isMachineDelta(deltas.get(endIndex).delta()) == isMachineRun) {
+        while (endIndex < deltas.size() && isMachineDelta(deltas.get(endIndex)) == isMachineRun) {
             endIndex++;
         }
         return endIndex;
     }
 
-    private static boolean isMachineDelta(ResourceDelta delta) {
-        return delta.cause().isMachineStep() && delta.resourceId().isChunk();
+    private static boolean isMachineDelta(DeltaOutline delta) {
+        return delta.isMachineStep() && delta.getResourceId().isChunk();
     }
 }

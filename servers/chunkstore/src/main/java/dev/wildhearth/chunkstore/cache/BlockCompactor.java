@@ -1,7 +1,5 @@
 package dev.wildhearth.chunkstore.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.chunkstore.partition.CacheEntry;
 import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.partition.StoreContext;
@@ -65,12 +63,9 @@ public final class BlockCompactor {
             return;
         }
         loader.loadForViewer(partition, chunkId, true, (entry, _) -> {
-            if (!partition.isClosed()
-                    && entry.terrain != null
-                    && entry.resource instanceof Chunk chunk
-                    && needsCompaction(chunk)) {
+            if (!partition.isClosed() && entry.hasTerrain() && needsCompaction((Chunk) entry.getResource())) {
                 try {
-                    compactChunk(entry, chunk);
+                    compactChunk(entry);
                 } catch (DecodingException e) {
                     context.partitions().reportUndecodableRow(partition, e);
                 }
@@ -79,15 +74,18 @@ public final class BlockCompactor {
         });
     }
 
-    private void compactChunk(CacheEntry entry, Chunk chunk) {
+    private void compactChunk(CacheEntry entry) {
+        checkpointer.prepareChange(entry);
+        long previousBytes = entry.estimatePinnedBytes();
+        var chunk = (Chunk) entry.getMutableResource();
         pacer.setMinInterval(INTERVAL.multipliedBy(
                 Math.clamp(chunk.getBlockChangeCount() / CHANGES_PER_INTERVAL, 1, MAX_INTERVAL_COUNT)));
-        checkpointer.prepareChange(entry);
-        chunk.setTerrain(Terrain.wrap(requireNonNull(entry.terrain)));
+        chunk.setTerrain(Terrain.wrap(entry.getTerrain()));
         chunk.compactBlocks();
-        entry.terrain = chunk.getTerrain().getEncoding();
+        entry.setTerrain(chunk.getTerrain().getEncoding());
         entry.dirtyParts |= CacheEntry.TERRAIN;
         chunk.setTerrain(null);
+        checkpointer.addDirtyBytes(entry.partition, Math.max(0, entry.estimatePinnedBytes() - previousBytes));
         compactions.increment();
     }
 

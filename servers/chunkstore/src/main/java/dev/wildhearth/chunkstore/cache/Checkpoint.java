@@ -1,7 +1,5 @@
 package dev.wildhearth.chunkstore.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.partition.CacheEntry;
 import dev.wildhearth.chunkstore.partition.Partition;
@@ -39,6 +37,9 @@ final class Checkpoint {
 
     /** Each holds one pin until the checkpoint is durable. */
     final List<CacheEntry> entries;
+
+    /** Those of {@link #entries} whose terrain this checkpoint writes. */
+    final List<CacheEntry> terrainEntries = new ArrayList<>();
 
     /** The memory that this checkpoint pins. */
     final long heapBytes;
@@ -89,22 +90,22 @@ final class Checkpoint {
     }
 
     void encodeEntry(CacheEntry entry) {
-        Resource resource = entry.getResource();
         // A block compaction changes the state without a delta.
-        Optional<byte[]> deltas = entry.appendedChanges == null || (entry.dirtyParts & CacheEntry.TERRAIN) != 0
-                ? Optional.empty()
-                : entry.appendedChanges.drainDeltas();
+        Optional<byte[]> deltas = (entry.dirtyParts & CacheEntry.TERRAIN) != 0 ? Optional.empty() : entry.drainDeltas();
+        if ((entry.dirtyParts & CacheEntry.TERRAIN) != 0) {
+            addRow(Table.EDITED_TERRAIN, entry, entry.getTerrain());
+            entry.terrainWriteCount++;
+            terrainEntries.add(entry);
+        }
+        if ((entry.dirtyParts & CacheEntry.MACHINES) != 0) {
+            addRow(Table.MACHINES, entry, PartitionMachines.encodeRow((Chunk) entry.getResource()));
+        }
         if (deltas.isPresent()) {
-            resourceRows.add(new RowChange.Append(Table.CHANGES, partition.index, entry.id.value(), deltas.get()));
+            resourceRows.add(new RowChange.Append(
+                    Table.CHANGES, partition.index, entry.getId().value(), deltas.get()));
             encodedBytes += deltas.get().length;
         } else {
             rewriteBaseRows(entry);
-        }
-        if ((entry.dirtyParts & CacheEntry.TERRAIN) != 0) {
-            addRow(Table.EDITED_TERRAIN, entry, requireNonNull(entry.terrain));
-        }
-        if ((entry.dirtyParts & CacheEntry.MACHINES) != 0) {
-            addRow(Table.MACHINES, entry, PartitionMachines.encodeRow((Chunk) resource));
         }
         entry.dirtyParts = 0;
         entry.pendingCheckpointNumber = 0;
@@ -120,23 +121,25 @@ final class Checkpoint {
     }
 
     private void rewriteBaseRows(CacheEntry entry) {
+        Resource resource = entry.getMutableResource();
         AppendedChanges previous = entry.appendedChanges;
-        byte[] state = ResourceImage.encodeState(entry.getResource());
+        byte[] state = ResourceImage.encodeState(resource);
         addRow(Table.STATE, entry, state);
         int customDataBytes = previous == null ? 0 : previous.getCustomDataBytes();
         if ((entry.dirtyParts & CacheEntry.CUSTOM_DATA) != 0 || (previous != null && previous.changesCustomData())) {
-            byte[] customData = ResourceImage.encodeCustomData(entry.getResource());
+            byte[] customData = ResourceImage.encodeCustomData(resource);
             addRow(Table.CUSTOM_DATA, entry, customData);
             customDataBytes = customData.length;
         }
         if (previous != null && previous.hasStoredRow()) {
             addRow(Table.CHANGES, entry, new byte[0]);
         }
-        entry.appendedChanges = AppendedChanges.createIfLarge(entry.getResource(), state.length, customDataBytes);
+        entry.appendedChanges = AppendedChanges.createIfLarge(resource, state.length, customDataBytes);
+        entry.encodeIfSmall(state);
     }
 
     private void addRow(Table table, CacheEntry entry, byte[] value) {
-        resourceRows.add(new RowChange.Put(table, partition.index, entry.id.value(), value));
+        resourceRows.add(new RowChange.Put(table, partition.index, entry.getId().value(), value));
         encodedBytes += value.length;
     }
 }

@@ -90,7 +90,7 @@ public final class Checkpointer implements PartitionTable.Listener {
             entry.pinCount++;
             entry.unflushedPinCount++;
             entry.partition.dirtyEntries.add(entry);
-            addDirtyBytes(entry.partition, entry.estimateHeapBytes());
+            addDirtyBytes(entry.partition, entry.estimatePinnedBytes());
         }
     }
 
@@ -264,6 +264,7 @@ public final class Checkpointer implements PartitionTable.Listener {
     }
 
     private void finishCheckpoint(Checkpoint checkpoint, boolean isDurable) {
+        checkpoint.terrainEntries.forEach(entry -> entry.terrainWriteCount--);
         for (CacheEntry entry : checkpoint.entries) {
             entry.unflushedPinCount--;
             cache.unpinEntry(entry);

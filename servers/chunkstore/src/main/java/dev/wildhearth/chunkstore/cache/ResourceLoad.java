@@ -57,9 +57,9 @@ final class ResourceLoad {
     ResourceLoad(CacheEntry entry, boolean includesTerrain, CustomDataDemand demand, int paddedChunkBytes) {
         this.paddedChunkBytes = paddedChunkBytes;
         partition = entry.partition.index;
-        id = entry.id;
-        needsState = entry.resource == null;
-        needsTerrain = includesTerrain && entry.terrain == null;
+        id = entry.getId();
+        needsState = !entry.hasState();
+        needsTerrain = includesTerrain && !entry.hasTerrain();
         customDataDemand = entry.isLoaded(false, demand) ? CustomDataDemand.NONE : demand;
     }
 
@@ -105,15 +105,15 @@ final class ResourceLoad {
 
     /** Gives {@code entry} the parts that it still lacks. */
     void fillEntry(CacheEntry entry) {
-        if (entry.resource == null) {
-            entry.resource = resource;
+        if (!entry.hasState()) {
+            entry.setResource(requireNonNull(resource));
             entry.appendedChanges = appendedChanges;
-        } else if (!customDataDemand.isMetBy(entry.resource)) {
-            addCustomData(entry.resource);
+        } else if (!entry.isLoaded(false, customDataDemand)) {
+            addCustomData(entry.getMutableResource());
             requireNonNull(entry.appendedChanges).setCustomDataBytes(customData.length);
         }
-        if (entry.terrain == null && terrain.length > 0) {
-            entry.terrain = terrain;
+        if (!entry.hasTerrain() && terrain.length > 0) {
+            entry.setTerrain(terrain);
         }
     }
 

@@ -35,7 +35,7 @@ public final class ResourceLoader {
             Callback callback) {
         Request {
             // Every reader of a player record gets its custom data.
-            demand = entry.id.isChunk() ? demand : CustomDataDemand.CONTENT;
+            demand = entry.getId().isChunk() ? demand : CustomDataDemand.CONTENT;
         }
     }
 
@@ -137,19 +137,19 @@ public final class ResourceLoader {
             context.partitions().reportUndecodableRow(entry.partition, load.decodingFailure);
             return;
         }
-        long previousBytes = entry.estimateHeapBytes();
+        long previousBytes = entry.estimatePinnedBytes();
         load.fillEntry(entry);
         if (entry.unflushedPinCount > 0 && !entry.partition.isClosed()) {
-            checkpointer.addDirtyBytes(entry.partition, entry.estimateHeapBytes() - previousBytes);
+            checkpointer.addDirtyBytes(entry.partition, entry.estimatePinnedBytes() - previousBytes);
         }
-        entry.isRetained |= load.isTerrainComputed || entry.getResource().getVersion() > 0;
+        entry.isRetained |= load.isTerrainComputed || entry.getVersion() > 0;
         if (load.isTerrainComputed) {
             entry.isTerrainComputed = true;
             computedTerrains.increment();
         }
-        if (load.hasStoredRow && entry.id.isChunk()) {
+        if (load.hasStoredRow && entry.getId().isChunk()) {
             diskChunkReads.increment();
-            distinctChunks.addValue(entry.id.value());
+            distinctChunks.addValue(entry.getId().value());
         }
     }
 

@@ -5,7 +5,7 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.DeltaConflict;
-import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.DeltaOutline;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -54,9 +54,9 @@ public final class ConflictSet {
     }
 
     /** Returns whether {@code delta}, in the record at {@code position}, follows a conflict and must be skipped. */
-    public boolean trySkipDelta(long position, ResourceDelta delta) {
-        DeltaConflict conflict = conflictsByResource.get(delta.resourceId());
-        if (conflict == null || !conflict.skipsDelta(position, delta.version())) {
+    public boolean trySkipDelta(long position, DeltaOutline delta) {
+        DeltaConflict conflict = conflictsByResource.get(delta.getResourceId());
+        if (conflict == null || !conflict.skipsDelta(position, delta.getVersion())) {
             return false;
         }
         lastSkippedPosition = Math.max(lastSkippedPosition, position);

@@ -115,9 +115,9 @@ final class BulkLoader implements PartitionTable.Listener {
         for (int index = 0; index < chunks.size(); index++) {
             int chunkIndex = index;
             loader.loadState(task.partition, chunks.get(index).chunkId(), CustomDataDemand.SIZE, (entry, _) -> {
-                if (entry.resource != null
-                        && entry.resource.getVersion() == 0
-                        && entry.resource.getCustomDataBytes() == 0) {
+                if (entry.hasState()
+                        && entry.getVersion() == 0
+                        && entry.getResource().getCustomDataBytes() == 0) {
                     entry.pinCount++;
                     task.entries.put(chunkIndex, entry);
                 }
@@ -180,7 +180,7 @@ final class BulkLoader implements PartitionTable.Listener {
         if (entry.pinCount > 1 || entry.isRetained) {
             image.toResource()
                     .getCustomData()
-                    .forEach((key, value) -> entry.getResource().apply(new Mutation.SetCustomData(key, value)));
+                    .forEach((key, value) -> entry.getMutableResource().apply(new Mutation.SetCustomData(key, value)));
         }
     }
 

@@ -11,21 +11,17 @@ import dev.wildhearth.chunkstore.partition.CustomDataDemand;
 import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
-import dev.wildhearth.chunkstore.storage.AppendedChanges;
 import dev.wildhearth.cluster.log.ComparisonLog;
 import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.store.AuditRecord;
-import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.DeltaOutline;
 import dev.wildhearth.world.Resource;
-import dev.wildhearth.world.ResourceDelta;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
@@ -47,36 +43,45 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
 
     /** A record, a marker or a load step. */
     private static final class Event {
+        final Cursor cursor;
         final AuditRecord record;
         final boolean isMarker;
-        List<ResourceDelta> deltas = List.of();
-        IntList endOffsets = IntList.of();
+        final List<DeltaOutline> deltas;
 
-        /** Empty unless the event pins the resources of {@link #deltas}. */
-        final List<RecordApplier.Step> steps = new ArrayList<>();
+        /** By delta. The first {@link #pinnedCount} are pinned, and the others are null or hints for the cache. */
+        final @Nullable CacheEntry[] entries;
+
+        int pinnedCount;
+        int loadedCount;
+
+        /** The partition's next event. */
+        @Nullable
+        Event next;
 
         /** The highest watermark that arrived before the next event. */
         long watermark;
 
-        int loadedStepCount;
-
-        /** Whether the event is a load step, whose effects do not pass through {@link #steps}. */
+        /** Whether the event is a load step, whose effects do not pass through {@link #deltas}. */
         boolean isLoadStep;
 
         /** Present until the load step has started. */
         @Nullable
         LoadStep pendingLoadStep;
 
-        Event(AuditRecord record, boolean isMarker) {
+        Event(Cursor cursor, AuditRecord record, boolean isMarker) {
+            this.cursor = cursor;
             this.record = record;
             this.isMarker = isMarker;
+            deltas = DeltaOutline.readAll(record.deltas());
+            entries = new CacheEntry[deltas.size()];
         }
 
         boolean isLoaded() {
-            while (loadedStepCount < steps.size() && steps.get(loadedStepCount).isLoaded()) {
-                loadedStepCount++;
+            while (loadedCount < pinnedCount
+                    && requireNonNull(entries[loadedCount]).isLoadedFor(deltas.get(loadedCount))) {
+                loadedCount++;
             }
-            return loadedStepCount == steps.size();
+            return loadedCount == deltas.size();
         }
 
         long estimateHeapBytes() {
@@ -84,12 +89,16 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
         }
     }
 
-    /** A decoded record that is not an {@link Event} yet. */
-    private record Arrival(Cursor cursor, AuditRecord record, List<ResourceDelta> deltas, IntArrayList endOffsets) {}
-
     private static final class Cursor {
         final Partition partition;
-        final ArrayDeque<Event> events = new ArrayDeque<>();
+
+        /** The ends of the queue of events. It is linked, so that a record touches no further cache line. */
+        @Nullable
+        Event firstEvent;
+
+        @Nullable
+        Event lastEvent;
+
         long catchUpPosition = -1;
         long catchUpStartNanos;
         long catchUpLimitNanos = CATCH_UP_NANOS;
@@ -111,7 +120,7 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
     private final RecordFeed feed;
 
     /** Records are admitted in groups, so that the CPU cache misses on their resources overlap. */
-    private final List<Arrival> arrivals = new ArrayList<>();
+    private final List<Event> arrivals = new ArrayList<>();
 
     private final LongArrayList arrivedResourceIds = new LongArrayList();
     private final Pacer admissionPacer;
@@ -121,11 +130,12 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
 
     private final Pacer resumePacer;
 
-    /** Of all partitions. While it is 0, a watermark need not load its partition's queue. */
-    private int queuedEventCount;
-
     private long queuedBytes;
     private boolean isPaused;
+
+    /** Keeps the compiler from removing the loads of a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     public FeedFollower(
             StoreContext context,
@@ -161,7 +171,7 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
 
     /** Returns whether every event of {@code partition} is applied. */
     public boolean isIdle(Partition partition) {
-        return getCursor(partition.index).events.isEmpty();
+        return getCursor(partition.index).firstEvent == null;
     }
 
     /** Returns the highest known position of the log, or -1. */
@@ -206,7 +216,10 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
 
     @Override
     public void onClosed(Partition partition) {
-        getCursor(partition.index).events.forEach(this::releaseEvent);
+        Cursor cursor = getCursor(partition.index);
+        while (cursor.firstEvent != null) {
+            releaseEvent(dequeueEvent(cursor));
+        }
         cursors[partition.index] = null;
         feed.unfollowPartition(partition.index);
         updateFlowControl();
@@ -214,19 +227,11 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
 
     @Override
     public void onRecord(int partition, long position, long wallClockMillis, byte[] deltas) {
-        var arrival = new Arrival(
-                getCursor(partition),
-                new AuditRecord(position, wallClockMillis, deltas),
-                new ArrayList<>(4),
-                new IntArrayList(4));
-        var reader = new ByteReader(deltas);
-        while (reader.hasRemaining()) {
-            ResourceDelta delta = ResourceDelta.CODEC.read(reader);
-            arrival.deltas().add(delta);
-            arrival.endOffsets().add(reader.getOffset());
-            arrivedResourceIds.add(delta.resourceId().value());
+        var event = new Event(getCursor(partition), new AuditRecord(position, wallClockMillis, deltas), false);
+        for (int index = 0; index < event.deltas.size(); index++) {
+            arrivedResourceIds.add(event.deltas.get(index).getResourceId().value());
         }
-        arrivals.add(arrival);
+        arrivals.add(event);
         if (arrivedResourceIds.size() >= Resource.PREFETCH_COUNT) {
             admitArrivals();
         } else {
@@ -237,16 +242,16 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
     @Override
     public void onMarker(int partition, long position) {
         admitArrivals();
-        enqueueEvent(getCursor(partition), new Event(new AuditRecord(position, 0, new byte[0]), true));
+        enqueueEvent(new Event(getCursor(partition), new AuditRecord(position, 0, new byte[0]), true));
     }
 
     @Override
     public void onLoadStep(int partition, long position, LoadStep step) {
         admitArrivals();
-        var event = new Event(new AuditRecord(position, 0, new byte[0]), false);
+        var event = new Event(getCursor(partition), new AuditRecord(position, 0, new byte[0]), false);
         event.isLoadStep = true;
         event.pendingLoadStep = step;
-        enqueueEvent(getCursor(partition), event);
+        enqueueEvent(event);
     }
 
     @Override
@@ -254,11 +259,11 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
         admitArrivals();
         Cursor cursor = getCursor(partition);
         cursor.partition.hasWatermark = true;
-        if (queuedEventCount == 0 || cursor.events.isEmpty()) {
+        if (cursor.lastEvent == null) {
             applier.advancePosition(cursor.partition, position);
             checkCatchUp(cursor);
         } else {
-            cursor.events.getLast().watermark = position;
+            cursor.lastEvent.watermark = position;
         }
     }
 
@@ -292,70 +297,105 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
     }
 
     private void admitArrivals() {
-        if (!arrivals.isEmpty()) {
-            cache.prefetchResources(arrivedResourceIds);
-            arrivedResourceIds.clear();
-            arrivals.forEach(this::admitArrival);
-            arrivals.clear();
-        }
-    }
-
-    private void admitArrival(Arrival arrival) {
-        Cursor cursor = arrival.cursor();
-        if (cursor.partition.isClosed()) {
+        if (arrivals.isEmpty()) {
             return;
         }
-        var event = new Event(arrival.record(), false);
-        event.deltas = arrival.deltas();
-        event.endOffsets = arrival.endOffsets();
-        if (!cursor.events.isEmpty() && !checkpointer.isFull()) {
-            event.deltas.forEach(delta -> cache.unpinEntry(pinAndLoadEntry(cursor, delta)));
+        @Nullable CacheEntry[] hints = cache.prefetchResources(arrivedResourceIds);
+        arrivedResourceIds.clear();
+        prefetchAuditTrails();
+        int hintIndex = 0;
+        for (int index = 0; index < arrivals.size(); index++) {
+            Event event = arrivals.get(index);
+            for (int deltaIndex = 0; deltaIndex < event.entries.length; deltaIndex++) {
+                event.entries[deltaIndex] = hints[hintIndex++];
+            }
+            if (!event.cursor.partition.isClosed()) {
+                admitArrival(event);
+            }
         }
-        enqueueEvent(cursor, event);
+        arrivals.clear();
+        applier.updateMetrics();
     }
 
-    private CacheEntry pinAndLoadEntry(Cursor cursor, ResourceDelta delta) {
-        CacheEntry entry = cache.pinEntry(cursor.partition, delta.resourceId());
+    private void prefetchAuditTrails() {
+        int sum = 0;
+        for (int index = 0; index < arrivals.size(); index++) {
+            Event event = arrivals.get(index);
+            sum += event.deltas.isEmpty()
+                    ? 0
+                    : event.cursor.partition.auditTrail.prefetchBlockEnd(event.deltas.getFirst());
+        }
+        prefetchSum += sum;
+    }
+
+    private void admitArrival(Event event) {
+        if (event.cursor.firstEvent != null) {
+            for (int index = 0; index < event.entries.length && !checkpointer.isFull(); index++) {
+                cache.unpinEntry(pinAndLoadEntry(event, index));
+            }
+            // A hint would keep an evicted entry in memory.
+            Arrays.fill(event.entries, null);
+        }
+        enqueueEvent(event);
+    }
+
+    private CacheEntry pinAndLoadEntry(Event event, int index) {
+        DeltaOutline delta = event.deltas.get(index);
+        CacheEntry entry = cache.pinEntry(event.cursor.partition, delta.getResourceId(), event.entries[index]);
         entry.isRetained = true;
         if (!entry.isLoadedFor(delta)) {
-            requestLoad(cursor, entry, delta);
+            requestLoad(event.cursor, entry, CustomDataDemand.ofDelta(delta));
         }
         return entry;
     }
 
-    /** Returns whether the next event can be applied. Otherwise {@link #processEvents} runs after a load or a flush. */
-    private boolean prepareNextEvent(Cursor cursor) {
-        Event event = cursor.events.element();
+    /** Returns whether {@code event} can be applied. Otherwise {@link #processEvents} runs after a load or a flush. */
+    private boolean prepareEvent(Event event) {
         if (!event.deltas.isEmpty() && checkpointer.isFull()) {
             unpinEntries(event);
-            blockedCursors.add(cursor);
+            Arrays.fill(event.entries, null);
+            blockedCursors.add(event.cursor);
             return false;
         }
-        for (int index = event.steps.size(); index < event.deltas.size(); index++) {
-            ResourceDelta delta = event.deltas.get(index);
-            event.steps.add(
-                    new RecordApplier.Step(delta, pinAndLoadEntry(cursor, delta), event.endOffsets.getInt(index)));
+        for (; event.pinnedCount < event.entries.length; event.pinnedCount++) {
+            event.entries[event.pinnedCount] = pinAndLoadEntry(event, event.pinnedCount);
         }
         return event.isLoaded();
     }
 
     private void resumeBlockedCursors() {
         while (!blockedCursors.isEmpty() && !checkpointer.isFull()) {
-            processEvents(blockedCursors.removeFirst());
+            resumeCursor(blockedCursors.removeFirst());
         }
     }
 
-    private void requestLoad(Cursor cursor, CacheEntry entry, ResourceDelta delta) {
-        var demand = AppendedChanges.setsCustomData(delta) ? CustomDataDemand.CONTENT : CustomDataDemand.NONE;
+    private void requestLoad(Cursor cursor, CacheEntry entry, CustomDataDemand demand) {
         if (entry.feedDemand == null || entry.feedDemand.compareTo(demand) < 0) {
             entry.feedDemand = demand;
-            loader.loadState(cursor.partition, entry.id, demand, (_, _) -> processEvents(cursor));
+            loader.loadState(cursor.partition, entry.getId(), demand, (_, _) -> resumeCursor(cursor));
         }
     }
 
-    private void enqueueEvent(Cursor cursor, Event event) {
-        cursor.events.add(event);
-        queuedEventCount++;
+    private void resumeCursor(Cursor cursor) {
+        processEvents(cursor);
+        applier.updateMetrics();
+    }
+
+    private static Event dequeueEvent(Cursor cursor) {
+        Event event = requireNonNull(cursor.firstEvent);
+        cursor.firstEvent = event.next;
+        cursor.lastEvent = event.next == null ? null : cursor.lastEvent;
+        return event;
+    }
+
+    private void enqueueEvent(Event event) {
+        Cursor cursor = event.cursor;
+        if (cursor.lastEvent == null) {
+            cursor.firstEvent = event;
+        } else {
+            cursor.lastEvent.next = event;
+        }
+        cursor.lastEvent = event;
         queuedBytes += event.estimateHeapBytes();
         processEvents(cursor);
     }
@@ -365,16 +405,16 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
         if (partition.isClosed()) {
             return;
         }
-        while (!cursor.events.isEmpty() && prepareNextEvent(cursor)) {
-            if (cursor.events.element().isLoadStep) {
-                startLoadStep(cursor, cursor.events.element());
+        while (cursor.firstEvent != null && prepareEvent(cursor.firstEvent)) {
+            if (cursor.firstEvent.isLoadStep) {
+                startLoadStep(cursor, cursor.firstEvent);
                 break;
             }
-            Event event = cursor.events.remove();
+            Event event = dequeueEvent(cursor);
             if (event.isMarker) {
                 snapshots.captureMarker(partition, event.record.position());
             } else {
-                applier.applyRecord(partition, event.record, event.steps);
+                applier.applyRecord(partition, event.record, event.deltas, event.entries);
             }
             releaseEvent(event);
             applier.advancePosition(partition, Math.max(event.record.position(), event.watermark));
@@ -389,24 +429,24 @@ public final class FeedFollower implements RecordFeed.Listener, PartitionTable.L
         if (step != null) {
             event.pendingLoadStep = null;
             bulkLoader.applyStep(cursor.partition, step, event.record.position(), () -> {
-                releaseEvent(cursor.events.remove());
+                releaseEvent(dequeueEvent(cursor));
                 applier.advancePosition(cursor.partition, Math.max(event.record.position(), event.watermark));
-                processEvents(cursor);
+                resumeCursor(cursor);
             });
         }
     }
 
     private void unpinEntries(Event event) {
-        for (RecordApplier.Step step : event.steps) {
-            cache.unpinEntry(step.entry());
+        for (int index = 0; index < event.pinnedCount; index++) {
+            cache.unpinEntry(requireNonNull(event.entries[index]));
         }
-        event.steps.clear();
-        event.loadedStepCount = 0;
+        event.pinnedCount = 0;
+        event.loadedCount = 0;
     }
 
     private void releaseEvent(Event event) {
         unpinEntries(event);
-        queuedEventCount--;
+
         queuedBytes -= event.estimateHeapBytes();
     }
 

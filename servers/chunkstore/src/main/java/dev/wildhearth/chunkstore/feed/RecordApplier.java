@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore.feed;
 
-import dev.wildhearth.chunkstore.audit.AuditTrail;
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.chunkstore.cache.BlockCompactor;
 import dev.wildhearth.chunkstore.cache.Checkpointer;
 import dev.wildhearth.chunkstore.partition.CacheEntry;
@@ -16,11 +17,13 @@ import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.DeltaOutline;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,13 +33,6 @@ import org.slf4j.LoggerFactory;
  * that it can be compared.
  */
 public final class RecordApplier {
-    /** A delta, its pinned cache entry, and the end of its encoding in the record. */
-    record Step(ResourceDelta delta, CacheEntry entry, int endOffset) implements AuditTrail.EncodedDelta {
-        boolean isLoaded() {
-            return entry.isLoadedFor(delta);
-        }
-    }
-
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordApplier.class);
 
     private final StoreContext context;
@@ -46,6 +42,8 @@ public final class RecordApplier {
     private final ReadService reads;
     private final Metrics.Counter appliedDeltas;
     private final Metrics.Counter conflicts;
+    private final int compactionBlockCount;
+    private long uncountedDeltaCount;
 
     public RecordApplier(
             StoreContext context,
@@ -60,25 +58,34 @@ public final class RecordApplier {
         this.compactor = compactor;
         this.views = views;
         this.reads = reads;
+        compactionBlockCount = context.settings().compactionBlockCount();
         appliedDeltas = metrics.getCounter("store_applied_deltas_total", "Deltas applied from the commit log");
     }
 
-    void applyRecord(Partition partition, AuditRecord record, List<Step> steps) {
+    /** {@code entries} has the pinned and loaded entry of each of the record's {@code deltas}. */
+    void applyRecord(
+            Partition partition, AuditRecord record, List<DeltaOutline> deltas, @Nullable CacheEntry[] entries) {
         // Copies that wait for one position must all answer before the next record.
         advancePosition(partition, record.position() - 1);
-        int offset = 0;
-        for (Step step : steps) {
-            if (acceptDelta(partition, record.position(), step)) {
-                applyStep(step, record, offset);
-                views.publishDelta(step.entry(), record, offset, step.endOffset() - offset);
+        for (int index = 0; index < deltas.size(); index++) {
+            CacheEntry entry = requireNonNull(entries[index]);
+            if (tryApplyDelta(entry, deltas.get(index), record.position())) {
+                views.publishDelta(entry, deltas.get(index), record.position());
             }
-            offset = step.endOffset();
         }
-        appliedDeltas.add(steps.size());
-
+        uncountedDeltaCount += deltas.size();
         checkpointer.addDirtyBytes(
-                partition, Checkpointer.DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.appendRecord(record, steps));
+                partition,
+                Checkpointer.DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.appendRecord(record, deltas));
         advancePosition(partition, record.position());
+    }
+
+    /** An atomic update for each record would wait for all of its writes that miss the CPU cache. */
+    void updateMetrics() {
+        if (uncountedDeltaCount > 0) {
+            appliedDeltas.add(uncountedDeltaCount);
+            uncountedDeltaCount = 0;
+        }
     }
 
     void advancePosition(Partition partition, long position) {
@@ -88,17 +95,32 @@ public final class RecordApplier {
         }
     }
 
-    /** Returns whether the step's delta is to be applied, and records a conflict if it is the first that does not fit. */
-    private boolean acceptDelta(Partition partition, long position, Step step) {
-        if (!partition.conflicts.isEmpty() && partition.conflicts.trySkipDelta(position, step.delta())) {
+    /** Returns false if {@code outline} follows a conflict of its resource, or is one. */
+    private boolean tryApplyDelta(CacheEntry entry, DeltaOutline outline, long position) {
+        Partition partition = entry.partition;
+        if (!partition.conflicts.isEmpty() && partition.conflicts.trySkipDelta(position, outline)) {
             return false;
         }
-        Resource resource = step.entry().getResource();
-        if (DeltaValidator.canApply(resource, step.delta())) {
-            return true;
+
+        if (entry.canAppendDelta(outline, compactionBlockCount)) {
+            prepareChange(entry, outline);
+            // A pending checkpoint has run, and has left the resource decoded if it is no longer small.
+            if (entry.isEncoded()) {
+                entry.appendDelta(outline);
+                return true;
+            }
         }
-        var conflict = new DeltaConflict(
-                resource.getId(), position, resource.getVersion(), step.delta().version());
+        ResourceDelta delta = outline.decodeDelta();
+        if (!DeltaValidator.canApply(entry.getResource(), delta)) {
+            recordConflict(partition, new DeltaConflict(entry.getId(), position, entry.getVersion(), delta.version()));
+            return false;
+        }
+        prepareChange(entry, outline);
+        applyToDecodedResource(entry, outline, delta);
+        return true;
+    }
+
+    private void recordConflict(Partition partition, DeltaConflict conflict) {
         if (partition.conflicts.isEmpty()) {
             LOGGER.error(
                     "A delta does not fit; comparing the copies: partition={} conflict={}", partition.index, conflict);
@@ -108,37 +130,42 @@ public final class RecordApplier {
             RowChange change = partition.conflicts.addConflict(conflict);
             context.storage().submitCommand(rows -> rows.writeChanges(List.of(change)), () -> {});
         });
-        return false;
     }
 
-    private void applyStep(Step step, AuditRecord record, int offset) {
-        CacheEntry entry = step.entry();
-        ResourceDelta delta = step.delta();
+    private void prepareChange(CacheEntry entry, DeltaOutline delta) {
         checkpointer.prepareChange(entry);
-        long previousContentBytes = entry.getResource().getContentBytes();
+        if (delta.setsCustomData()) {
+            entry.dirtyParts |= CacheEntry.CUSTOM_DATA;
+        }
+    }
+
+    private void applyToDecodedResource(CacheEntry entry, DeltaOutline outline, ResourceDelta delta) {
+        long previousBytes = entry.estimatePinnedBytes();
+        Resource resource = entry.getMutableResource();
+        long growthBytes = entry.estimatePinnedBytes() - previousBytes;
+        long previousContentBytes = resource.getContentBytes();
         Optional<MachineIndex.Entry> previousUpdates =
-                entry.resource instanceof Chunk chunk ? MachineIndex.Entry.ofBlockUpdates(chunk) : Optional.empty();
-        entry.applyDelta(delta, record.deltas(), offset, step.endOffset() - offset);
+                resource instanceof Chunk chunk ? MachineIndex.Entry.ofBlockUpdates(chunk) : Optional.empty();
+        entry.applyDelta(outline, delta);
         boolean setsMachine = false;
         boolean setsContainer = false;
         for (Mutation mutation : delta.mutations()) {
             setsMachine |= mutation instanceof Mutation.SetMachine;
             setsContainer |= mutation instanceof Mutation.SetContainer;
-            if (mutation instanceof Mutation.SetCustomData) {
-                entry.dirtyParts |= CacheEntry.CUSTOM_DATA;
-            }
         }
         if (setsContainer) {
             // Only a container can grow a resource by far more than the bytes of its delta.
-            checkpointer.addDirtyBytes(
-                    entry.partition, Math.max(0, entry.getResource().getContentBytes() - previousContentBytes));
+            growthBytes += resource.getContentBytes() - previousContentBytes;
         }
-        if (entry.resource instanceof Chunk chunk) {
+        if (growthBytes > 0) {
+            checkpointer.addDirtyBytes(entry.partition, growthBytes);
+        }
+        if (resource instanceof Chunk chunk) {
             compactor.checkChunk(chunk);
             boolean changesIndex = setsMachine || !previousUpdates.equals(MachineIndex.Entry.ofBlockUpdates(chunk));
             if (changesIndex && entry.partition.machines.updateChunk(chunk)) {
                 entry.dirtyParts |= CacheEntry.MACHINES;
-                reads.publishAreaChange(entry.partition, AreaId.ofChunk(entry.id));
+                reads.publishAreaChange(entry.partition, AreaId.ofChunk(entry.getId()));
             }
         }
     }

@@ -5,7 +5,6 @@ import dev.wildhearth.chunkstore.storage.RowChecksums;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.cluster.store.ReadDigest;
 import dev.wildhearth.world.Chunk;
-import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.Terrain;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -21,21 +20,22 @@ public final class ReadHasher {
      * that they refer to. If {@code isExact}, a malformed terrain throws {@code DecodingException}.
      */
     public static ReadDigest hashImage(CacheEntry entry, ResourceImage image, int omittedBytes, boolean isExact) {
-        byte[] state =
-                entry.resource instanceof Chunk chunk ? ResourceImage.encodeStateWithoutBlocks(chunk) : image.state();
+        byte[] state = entry.getResource() instanceof Chunk chunk
+                ? ResourceImage.encodeStateWithoutBlocks(chunk)
+                : image.state();
         long hash = addBytes(addBytes(omittedBytes, state), image.customData());
-        return addBlocks(entry, image, entry.getResource().getVersion(), hash, isExact);
+        return addBlocks(entry, image, entry.getVersion(), hash, isExact);
     }
 
     /** Like {@link #hashImage}, for only a chunk's blocks. The digest's version is the block version. */
     static ReadDigest hashBlocks(CacheEntry entry, ResourceImage image, boolean isExact) {
-        long blockVersion = ((Chunk) entry.getResource()).getBlockVersion();
+        long blockVersion = entry.getBlockVersion();
         return addBlocks(entry, image, blockVersion, addValue(0, blockVersion), isExact);
     }
 
-    public static ReadDigest hashVersion(Resource resource, boolean isBlocksOnly, long position) {
-        long version =
-                isBlocksOnly && resource instanceof Chunk chunk ? chunk.getBlockVersion() : resource.getVersion();
+    public static ReadDigest hashVersion(CacheEntry entry, boolean isBlocksOnly) {
+        long position = entry.partition.getPosition();
+        long version = isBlocksOnly && entry.getId().isChunk() ? entry.getBlockVersion() : entry.getVersion();
         return ReadDigest.ofExactHash(position, version, version);
     }
 

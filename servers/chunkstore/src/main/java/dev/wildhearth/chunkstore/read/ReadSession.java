@@ -215,30 +215,29 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
 
     private static ReadProtocol.Vote readVersion(
             ReadProtocol.Call call, ReadProtocol.ReadVersion read, CacheEntry entry) {
-        ReadDigest digest =
-                ReadHasher.hashVersion(entry.getResource(), read.isBlocksOnly(), entry.partition.getPosition());
+        ReadDigest digest = ReadHasher.hashVersion(entry, read.isBlocksOnly());
         return createVote(call, digest, () -> new ReadProtocol.Version(digest.version()));
     }
 
     private static ReadProtocol.Vote readResource(
             ReadProtocol.Call call, ReadProtocol.ReadResource read, CacheEntry entry, byte[] padding) {
-        if (read.isBlocksOnly() && entry.terrain != null) {
+        if (read.isBlocksOnly() && entry.hasTerrain()) {
             ResourceImage image = entry.encodeViewImage(true);
             ReadDigest digest = ReadHasher.hashBlocks(entry, image, call.needsExactHash());
             return createVote(call, digest, () -> new ReadProtocol.Image(image, 0, digest.position()));
         }
         int customDataBytes = entry.getResource().getCustomDataBytes();
-        boolean mayOmitCustomData = !read.needsCustomData() && entry.id.isChunk();
+        boolean mayOmitCustomData = !read.needsCustomData() && entry.getId().isChunk();
         boolean omitsCustomData = mayOmitCustomData && customDataBytes > CustomDataDemand.MAX_SMALL_BYTES;
-        ResourceImage image = entry.encodeImage(includesTerrain(read) && entry.terrain != null, !omitsCustomData);
+        ResourceImage image = entry.encodeImage(includesTerrain(read) && entry.hasTerrain(), !omitsCustomData);
         ReadDigest digest = ReadHasher.hashImage(entry, image, customDataBytes, call.needsExactHash());
-        int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.id);
+        int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.getId());
         return createVote(
                 call,
                 digest,
                 () -> omitsCustomData || (mayOmitCustomData && paddedChunkBytes > 0)
                         ? new ReadProtocol.Image(
-                                new ResourceImage(entry.id, image.state(), image.terrain(), new byte[0]),
+                                new ResourceImage(entry.getId(), image.state(), image.terrain(), new byte[0]),
                                 customDataBytes + paddedChunkBytes,
                                 digest.position())
                         : new ReadProtocol.Image(addPadding(entry, image, padding), 0, digest.position()));
@@ -249,12 +248,12 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
         if (padding.length == 0) {
             return image;
         }
-        Resource padded = Resource.createInitial(entry.id);
+        Resource padded = Resource.createInitial(entry.getId());
         padded.apply(new Mutation.SetCustomData(GenerationPlan.PADDING_KEY, padding));
         entry.getResource()
                 .getCustomData()
                 .forEach((key, value) -> padded.apply(new Mutation.SetCustomData(key, value)));
-        return new ResourceImage(entry.id, image.state(), image.terrain(), ResourceImage.encodeCustomData(padded));
+        return new ResourceImage(entry.getId(), image.state(), image.terrain(), ResourceImage.encodeCustomData(padded));
     }
 
     private void finishCall(PendingCall pending, ReadProtocol.Result result) {

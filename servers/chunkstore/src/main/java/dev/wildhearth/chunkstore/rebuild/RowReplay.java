@@ -12,8 +12,8 @@ import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.DeltaConflict;
 import dev.wildhearth.cluster.store.DeltaValidator;
-import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.DeltaOutline;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
@@ -31,18 +31,12 @@ import java.util.List;
  * a time may use it, and nothing else may write the partition's resources or header meanwhile.
  */
 final class RowReplay {
-    /** A record and its decoded deltas. */
-    record DecodedRecord(AuditRecord record, List<Step> steps) {
+    /** A record and the outlines of its deltas. */
+    record DecodedRecord(AuditRecord record, List<DeltaOutline> deltas) {
         static DecodedRecord decode(AuditRecord record) {
-            var steps = new ArrayList<Step>(4);
-            for (var reader = new ByteReader(record.deltas()); reader.hasRemaining(); ) {
-                steps.add(new Step(ResourceDelta.CODEC.read(reader), reader.getOffset()));
-            }
-            return new DecodedRecord(record, steps);
+            return new DecodedRecord(record, DeltaOutline.readAll(record.deltas()));
         }
     }
-
-    record Step(ResourceDelta delta, int endOffset) implements AuditTrail.EncodedDelta {}
 
     /** A resource since the last {@link #drainChanges}. */
     private static final class Entry {
@@ -103,10 +97,10 @@ final class RowReplay {
                 return;
             }
             limitBytes = maxHeapBytes;
-            for (Step step : record.steps()) {
-                applyDelta(position, step.delta());
+            for (DeltaOutline delta : record.deltas()) {
+                applyDelta(position, delta);
             }
-            partition.auditTrail.appendRecord(record.record(), record.steps());
+            partition.auditTrail.appendRecord(record.record(), record.deltas());
             partition.advancePosition(position);
         }
         partition.advancePosition(endPosition);
@@ -149,10 +143,11 @@ final class RowReplay {
         }
     }
 
-    private void applyDelta(long position, ResourceDelta delta) {
-        if (!partition.conflicts.isEmpty() && partition.conflicts.trySkipDelta(position, delta)) {
+    private void applyDelta(long position, DeltaOutline outline) {
+        if (!partition.conflicts.isEmpty() && partition.conflicts.trySkipDelta(position, outline)) {
             return;
         }
+        ResourceDelta delta = outline.decodeDelta();
         Entry entry = entries.get(delta.resourceId().value());
         if (!DeltaValidator.canApply(entry.resource, delta)) {
             conflictChanges.add(partition.conflicts.addConflict(
@@ -170,13 +165,13 @@ final class RowReplay {
     }
 
     private boolean tryLoadResources(RowReader rows, DecodedRecord record, long maxHeapBytes) throws IOException {
-        for (Step step : record.steps()) {
-            ResourceId id = step.delta().resourceId();
+        for (DeltaOutline delta : record.deltas()) {
+            ResourceId id = delta.getResourceId();
             if (!entries.containsKey(id.value())) {
                 byte[] state = rows.readValue(Table.STATE, partition.index, id.value());
                 loadEntry(rows, id, state, rows.readValue(Table.CHANGES, partition.index, id.value()));
             }
-            if (AppendedChanges.setsCustomData(step.delta())) {
+            if (delta.setsCustomData()) {
                 loadCustomData(rows, entries.get(id.value()));
             }
             if (estimateHeapBytes() > maxHeapBytes) {

@@ -3,9 +3,11 @@ package dev.wildhearth.chunkstore.storage;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.world.EncodedMutations;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,17 +68,28 @@ public final class AppendedChanges {
         }
     }
 
-    /** Records {@code delta}, which {@code resource} has applied, and whose encoding is a range of {@code bytes}. */
-    public void addDelta(Resource resource, ResourceDelta delta, byte[] bytes, int offset, int length) {
-        byteCount += length;
-        changesCustomData |= setsCustomData(delta);
-        int baseBytes = stateBytes + (changesCustomData ? Math.min(customDataBytes, resource.getCustomDataBytes()) : 0);
-        if (isRewriteDue || baseBytes < MIN_BASE_BYTES || 2 * byteCount > baseBytes) {
+    /**
+     * Records the delta that leads to {@code version}, after which the resource has {@code newCustomDataBytes}. Its
+     * {@link EncodedMutations} are a range of {@code bytes}. Its token, cause and old values are only in the audit trail.
+     */
+    public void addDelta(
+            ResourceId id,
+            long version,
+            byte[] bytes,
+            int offset,
+            int length,
+            boolean setsCustomData,
+            int newCustomDataBytes) {
+        changesCustomData |= setsCustomData;
+        int baseBytes = stateBytes + (changesCustomData ? Math.min(customDataBytes, newCustomDataBytes) : 0);
+        if (isRewriteDue || baseBytes < MIN_BASE_BYTES || 2 * (byteCount + length) > baseBytes) {
             isRewriteDue = true;
             unflushedDeltas = null;
         } else {
-            unflushedDeltas = unflushedDeltas == null ? new ByteWriter(length) : unflushedDeltas;
-            unflushedDeltas.writeRaw(bytes, offset, length);
+            unflushedDeltas = unflushedDeltas == null ? new ByteWriter() : unflushedDeltas;
+            int startSize = unflushedDeltas.size();
+            EncodedMutations.writeDelta(unflushedDeltas, id, version, bytes, offset, length);
+            byteCount += unflushedDeltas.size() - startSize;
         }
     }
 

@@ -29,7 +29,7 @@ final class SubscriberTable {
         if (!Arrays.asList(senders).contains(sender)) {
             ViewSender[] newSenders = Arrays.copyOf(senders, senders.length + 1);
             newSenders[senders.length] = sender;
-            subscribers.get(partition).put(key, newSenders);
+            putSubscribers(partition, key, newSenders);
             subscriptionCount++;
         }
     }
@@ -45,7 +45,7 @@ final class SubscriberTable {
             subscribers.get(partition).remove(key);
         } else {
             senders[index] = senders[senders.length - 1];
-            subscribers.get(partition).put(key, Arrays.copyOf(senders, senders.length - 1));
+            putSubscribers(partition, key, Arrays.copyOf(senders, senders.length - 1));
         }
     }
 
@@ -57,5 +57,9 @@ final class SubscriberTable {
 
     long getSubscriptionCount() {
         return subscriptionCount;
+    }
+
+    private void putSubscribers(int partition, long key, ViewSender[] senders) {
+        subscribers.get(partition).put(key, senders.length == 1 ? senders[0].singleton : senders);
     }
 }

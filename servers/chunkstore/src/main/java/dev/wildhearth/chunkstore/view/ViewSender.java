@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
-import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.transport.TransportLimits;
+import dev.wildhearth.world.DeltaOutline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +19,9 @@ import java.util.List;
 /** The ordered stream of events to one gateway. */
 final class ViewSender {
     private static final int MAX_MESSAGE_BYTES = 128 << 10;
+
+    /** The subscribers of every resource that has only this one. Sharing it saves an object and a CPU cache miss for each. */
+    final ViewSender[] singleton = {this};
 
     private final EventLoop loop;
     private final PartitionTable partitions;
@@ -58,14 +61,15 @@ final class ViewSender {
         return wasSubscribed;
     }
 
-    void queueDelta(AuditRecord record, int offset, int length) {
+    void queueDelta(DeltaOutline delta, long position) {
         // A message never ends inside a record, so the gateway does not see part of a partition's share of a batch.
-        if (unsentBytes >= MAX_MESSAGE_BYTES && record.position() != lastDeltaPosition) {
+        if (unsentBytes >= MAX_MESSAGE_BYTES && position != lastDeltaPosition) {
             sendChanges();
         }
-        lastDeltaPosition = record.position();
-        deltas.writeLong(record.position());
-        deltas.writeRaw(record.deltas(), offset, length);
+        lastDeltaPosition = position;
+        deltas.writeLong(position);
+        int length = delta.getEndOffset() - delta.getStartOffset();
+        deltas.writeRaw(delta.getBytes(), delta.getStartOffset(), length);
         unsentBytes += length;
         sendPacer.requestRun();
     }

@@ -6,11 +6,10 @@ import dev.wildhearth.chunkstore.partition.CacheEntry;
 import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
-import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.DeltaOutline;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -55,15 +54,24 @@ public final class ViewService implements PartitionTable.Listener {
         });
     }
 
-    /** Forwards the delta whose encoding is at {@code offset} in {@code record}. */
-    public void publishDelta(CacheEntry entry, AuditRecord record, int offset, int length) {
-        for (ViewSender sender : fullSubscribers.getSubscribers(entry.partition.index, entry.id.value())) {
-            sender.queueDelta(record, offset, length);
+    /** Forwards {@code delta}, which {@code entry} has applied at {@code position}. */
+    public void publishDelta(CacheEntry entry, DeltaOutline delta, long position) {
+        long key = entry.getId().value();
+        if (entry.mayHaveFullSubscribers) {
+            ViewSender[] senders = fullSubscribers.getSubscribers(entry.partition.index, key);
+            entry.mayHaveFullSubscribers = senders.length > 0;
+            queueDelta(senders, delta, position);
         }
-        if (entry.resource instanceof Chunk chunk && chunk.getBlockVersion() == chunk.getVersion()) {
-            for (ViewSender sender : blockSubscribers.getSubscribers(entry.partition.index, entry.id.value())) {
-                sender.queueDelta(record, offset, length);
-            }
+        if (entry.mayHaveBlockSubscribers && delta.getBlockCount() > 0) {
+            ViewSender[] senders = blockSubscribers.getSubscribers(entry.partition.index, key);
+            entry.mayHaveBlockSubscribers = senders.length > 0;
+            queueDelta(senders, delta, position);
+        }
+    }
+
+    private static void queueDelta(ViewSender[] senders, DeltaOutline delta, long position) {
+        for (ViewSender sender : senders) {
+            sender.queueDelta(delta, position);
         }
     }
 
@@ -73,7 +81,11 @@ public final class ViewService implements PartitionTable.Listener {
         }
     }
 
-    void addSubscriber(int partition, long key, ViewSender sender, boolean isBlocksOnly) {
+    void addSubscriber(CacheEntry entry, ViewSender sender, boolean isBlocksOnly) {
+        int partition = entry.partition.index;
+        long key = entry.getId().value();
+        entry.mayHaveFullSubscribers |= !isBlocksOnly;
+        entry.mayHaveBlockSubscribers |= isBlocksOnly;
         (isBlocksOnly ? fullSubscribers : blockSubscribers).removeSubscriber(partition, key, sender);
         (isBlocksOnly ? blockSubscribers : fullSubscribers).addSubscriber(partition, key, sender);
     }

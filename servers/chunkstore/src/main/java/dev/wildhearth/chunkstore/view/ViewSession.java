@@ -13,8 +13,6 @@ import dev.wildhearth.cluster.store.ReadDigest;
 import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
-import dev.wildhearth.world.Chunk;
-import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -51,13 +49,13 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
             return partition.isCounted() ? Optional.of(digest) : Optional.empty();
         }
 
-        boolean hasVersionOf(Resource resource) {
+        boolean hasVersionOf(CacheEntry entry) {
             if (precedesBranch()) {
                 return false;
             }
-            return (command.isBlocksOnly() && resource instanceof Chunk chunk)
-                    ? command.nextVersion() > chunk.getBlockVersion() && command.nextVersion() <= chunk.getVersion() + 1
-                    : command.nextVersion() == resource.getVersion() + 1;
+            return (command.isBlocksOnly() && entry.getId().isChunk())
+                    ? command.nextVersion() > entry.getBlockVersion() && command.nextVersion() <= entry.getVersion() + 1
+                    : command.nextVersion() == entry.getVersion() + 1;
         }
     }
 
@@ -127,7 +125,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
 
     private void admitRequest(PendingRequest request) {
         ResourceId id = request.command.resourceId();
-        Resource cached = cache.findResource(request.partition, id);
+        CacheEntry cached = cache.findEntry(request.partition, id);
         if (cached != null && request.hasVersionOf(cached)) {
             resumeSubscription(request, cached);
         } else {
@@ -139,7 +137,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
     /** Loads a chunk's terrain only once it is known that the subscriber needs a snapshot. */
     private void loadResource(PendingRequest request) {
         ResourceId id = request.command.resourceId();
-        Resource cached = cache.findResource(request.partition, id);
+        CacheEntry cached = cache.findEntry(request.partition, id);
         boolean needsSnapshot = cached == null ? request.command.nextVersion() == 0 : !request.hasVersionOf(cached);
         loader.loadForViewer(
                 request.partition,
@@ -149,14 +147,15 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
     }
 
     private void answerRequest(PendingRequest request, CacheEntry entry, boolean hasRequestedTerrain) {
-        if (request.equals(getPendingRequests(request.partition.index).get(entry.id.value()))) {
-            if (request.hasVersionOf(entry.getResource())) {
-                resumeSubscription(request, entry.getResource());
-            } else if (entry.id.isChunk() && entry.terrain == null && hasRequestedTerrain) {
-                getPendingRequests(request.partition.index).remove(entry.id.value());
-                service.removeSubscriber(request.partition.index, entry.id.value(), sender);
-                sender.queueEvent(new ViewProtocol.TerrainFailed(request.command.requestId(), entry.id));
-            } else if (entry.id.isChunk() && entry.terrain == null) {
+        if (request.equals(
+                getPendingRequests(request.partition.index).get(entry.getId().value()))) {
+            if (request.hasVersionOf(entry)) {
+                resumeSubscription(request, entry);
+            } else if (entry.getId().isChunk() && !entry.hasTerrain() && hasRequestedTerrain) {
+                getPendingRequests(request.partition.index).remove(entry.getId().value());
+                service.removeSubscriber(request.partition.index, entry.getId().value(), sender);
+                sender.queueEvent(new ViewProtocol.TerrainFailed(request.command.requestId(), entry.getId()));
+            } else if (entry.getId().isChunk() && !entry.hasTerrain()) {
                 loadResource(request);
                 return;
             } else if (!sender.canQueueLoadedSnapshot()) {
@@ -167,6 +166,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
                 ResourceImage image = entry.encodeViewImage(request.command.isBlocksOnly());
                 activateSubscription(
                         request,
+                        entry,
                         new ViewProtocol.Snapshot(
                                 request.command.requestId(),
                                 image,
@@ -178,22 +178,23 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
         admissionQueue.finishRequest();
     }
 
-    private void resumeSubscription(PendingRequest request, Resource resource) {
+    private void resumeSubscription(PendingRequest request, CacheEntry entry) {
         long position = request.partition.getPosition();
         ViewProtocol.Subscribe command = request.command;
         activateSubscription(
                 request,
+                entry,
                 new ViewProtocol.Resumed(
                         command.requestId(),
                         command.resourceId(),
                         position,
-                        request.filterDigest(ReadHasher.hashVersion(resource, command.isBlocksOnly(), position))));
+                        request.filterDigest(ReadHasher.hashVersion(entry, command.isBlocksOnly()))));
     }
 
-    private void activateSubscription(PendingRequest request, ViewProtocol.Event firstEvent) {
+    private void activateSubscription(PendingRequest request, CacheEntry entry, ViewProtocol.Event firstEvent) {
         long key = request.command.resourceId().value();
         getPendingRequests(request.partition.index).remove(key);
-        service.addSubscriber(request.partition.index, key, sender, request.command.isBlocksOnly());
+        service.addSubscriber(entry, sender, request.command.isBlocksOnly());
         sender.queueEvent(firstEvent);
     }
 

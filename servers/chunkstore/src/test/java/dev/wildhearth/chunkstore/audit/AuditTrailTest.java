@@ -7,6 +7,7 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.world.DeltaOutline;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
@@ -20,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AuditTrailTest {
-    private record Delta(ResourceDelta delta, int endOffset) implements AuditTrail.EncodedDelta {}
 
     private static final int MAX_BYTES = 1 << 20;
     private static final Duration MAX_AGE = Duration.ofDays(1);
@@ -134,20 +134,19 @@ class AuditTrailTest {
 
     private AuditRecord appendRecord(int partition, int valueBytes, long... playerIds) {
         var encoding = new ByteWriter();
-        var deltas = new ArrayList<Delta>();
+        int chunkX = 0;
         for (long playerId : playerIds) {
             var delta = new ResourceDelta(
-                    ResourceId.ofChunk(deltas.size(), 0),
+                    ResourceId.ofChunk(chunkX++, 0),
                     position + 1,
                     new FencingToken(1),
                     new ResourceDelta.Cause(playerId, 1, 1, 1),
                     List.of(new Mutation.SetCustomData("key", new byte[valueBytes])));
             ResourceDelta.CODEC.write(encoding, delta);
-            deltas.add(new Delta(delta, encoding.size()));
         }
         position++;
         var record = new AuditRecord(position, position, encoding.toByteArray());
-        trails.get(partition).appendRecord(record, deltas);
+        trails.get(partition).appendRecord(record, DeltaOutline.readAll(record.deltas()));
         return record;
     }
 
