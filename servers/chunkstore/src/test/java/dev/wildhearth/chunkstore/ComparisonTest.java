@@ -182,6 +182,22 @@ class ComparisonTest {
     }
 
     @Test
+    void copyDoesNotPassComparisonBeforeItKnowsItsPeers() throws IOException {
+        store.node.crash();
+        writeRow(store, Table.HEADER, CopyStatus.ROW_KEY, ABSENT);
+        writeWrongRow(store, WrongRow.MISSING_STATE);
+        store.view.setStores();
+
+        cluster.stores.get(1).feed.mismatchListener.accept(PARTITION);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(sumMetric("store_comparisons_total")).isPositive();
+        assertThat(CopyStatus.readFrom(store.rows, PARTITION).isVerified()).isFalse();
+        store.view.setStores(0, 1, 2);
+        assertOnlyFirstStoreWasRepaired();
+    }
+
+    @Test
     void keepsMigratedCopyWithEditsThatTwoOthersLack() throws IOException {
         for (Store migratedStore : cluster.stores.subList(0, 3)) {
             migratedStore.node.crash();

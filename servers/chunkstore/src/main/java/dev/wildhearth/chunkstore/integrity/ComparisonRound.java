@@ -155,7 +155,7 @@ final class ComparisonRound {
             }
             peerResponses.put(entry.getKey(), response);
         }
-        if (isWaiting) {
+        if (isWaiting || !hasPolledAllPeers()) {
             long delayNanos = Math.clamp((nowNanos - startNanos) / 4, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
             context.getLoop().schedule(Duration.ofNanos(delayNanos), this::pollPeers);
             return;
@@ -165,6 +165,12 @@ final class ComparisonRound {
                 ? Optional.of(report)
                 : Optional.empty();
         listener.onFinished(round, ownReport, peerResponses);
+    }
+
+    /** A peer's poll can start a round before this store has the assignment, and the copy would then match only itself. */
+    private boolean hasPolledAllPeers() {
+        return context.isAssignmentKnown()
+                && peerResponses.keySet().containsAll(context.listComparedPeers(partition.index));
     }
 
     private boolean isProgressing(NodeId peer, long progress, long nowNanos) {
