@@ -23,9 +23,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 
 /** Compares stores that keep resources encoded with a model that applies each delta to a decoded resource. */
 class EncodedStateTest {
@@ -123,6 +125,34 @@ class EncodedStateTest {
         stores.forEach(store -> store.node.getDisk().setSyncDelay(Duration.ZERO));
         cluster.waitUntil(cluster.viewer::areAllCurrent);
         stores.forEach(cluster::assertMatchesLog);
+    }
+
+    @Test
+    void fullCacheKeepsCompactedTerrainUntilItIsWritten() {
+        var cluster = new StoreCluster(1);
+        StoreCluster.Store store = cluster.stores.getFirst();
+        ResourceId chunkId = ResourceId.ofChunk(0, 0);
+        store.settings = new ChunkStoreSettings(
+                2000, 32 << 20, Duration.ofSeconds(1), 8, 1 << 30, Duration.ofHours(1), 1 << 20, 2);
+        store.restartOn(store.rows);
+        store.waitUntilServing();
+        cluster.clientView.setStores(0);
+        store.getMemoryRows().setFull(true);
+
+        cluster.log.commitEdit(
+                chunkId,
+                IntStream.range(0, 20)
+                        .mapToObj(index -> new Mutation.SetBlock(index, 77))
+                        .toArray(Mutation[]::new));
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(store.getMetric("store_block_compactions_total")).isOne();
+        assertThat(store.getMetric("store_write_failures_total")).isPositive();
+        for (int count = 0; count < 3; count++) {
+            assertThat(StoreCluster.describeContents(
+                            cluster.awaitResult(cluster.readLatest(chunkId)).toResource()))
+                    .isEqualTo(StoreCluster.describeContents(cluster.log.copyResource(chunkId)));
+        }
     }
 
     private static void injectFault(StoreCluster cluster, StoreCluster.Store store, RandomGenerator random) {

@@ -134,7 +134,7 @@ record ComputedValues(FormatDescription description) {
         description.addValue(name + "-custom-data", image.customData());
         var entry = new CacheEntry(
                 new Partition(0, PartitionHeader.createInitial(WORLD), GenerationState.NONE), resource.getId());
-        entry.resource = resource;
+        entry.setResource(resource);
         ReadDigest digest = ReadHasher.hashImage(entry, image, 0, true);
         description.addValue(name + "-read-hash", digest.exactHash().orElseThrow());
         description.addValue(

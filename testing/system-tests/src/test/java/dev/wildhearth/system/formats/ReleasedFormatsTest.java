@@ -83,7 +83,7 @@ class ReleasedFormatsTest {
                                 !(unit instanceof JavaMethod method && FormatRoots.isProtocolFactory(method.reflect())))
                         .map(unit -> TypeDescriber.formatName(unit.getOwner().reflect()) + "." + unit.getName()))
                 .as("only the initializers of static fields may call these methods")
-                .isSubsetOf("DeltaCodec.Variant.of", "LeaderMessage.createProtocol");
+                .isSubsetOf("DeltaCodec.Variant.of", "MutationCodec.addCodecs", "LeaderMessage.createProtocol");
     }
 
     private static boolean createsCodec(JavaCodeUnit unit) {
