@@ -21,6 +21,12 @@ import java.util.regex.Pattern;
 record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collection<NodeId> machineNodes) {
     private static final String MAIN_CLASS = "dev.wildhearth.cli.node.NodeMain";
     private static final double DEFAULT_MEMORY_FRACTION = 0.75;
+
+    // A heap becomes resident whatever is live in it, and the cores limit the load. See journal/design/restarts.md.
+    private static final long BASE_USEFUL_MIB = 8192;
+    private static final long USEFUL_MIB_PER_CORE = 1024;
+    private static final long MIN_USEFUL_MIB_PER_NODE = 768;
+
     /** A node's code, metadata and thread stacks. */
     private static final long FIXED_MIB_PER_NODE = 160;
     /** The rest of the remaining memory is for the collector, socket buffers and RocksDB. */
@@ -35,8 +41,11 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** The smallest heap, and what a loaded JVM was measured to need beside it. */
     private static final long MIN_MIB_PER_NODE = MIN_HEAP_MIB + 128;
 
-    /** Bounds a node's garbage, and so the part of its heap that is ever resident, by this much time of allocation. */
-    private static final Duration MAX_COLLECTION_INTERVAL = Duration.ofSeconds(20);
+    /**
+     * Bounds a node's garbage, and so the part of its heap that is ever resident, by one to two times this much
+     * allocation. Nodes that start together would otherwise also collect together, and delay each other.
+     */
+    private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(20);
 
     /** On saturated cores, fewer threads fall behind, and the collector then stops the node for seconds. */
     private static final long HEAP_MIB_PER_COLLECTOR_THREAD = 768;
@@ -111,7 +120,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.add("-Djava.io.tmpdir=" + directory.getTemporaryDirectory(nodeId));
         List<String> overrides = settings.listOptions(nodeId);
         if (settings.collector() == JvmSettings.Collector.SHENANDOAH) {
-            command.addAll(createResidentSizeOptions(heapMib, overrides));
+            command.addAll(createResidentSizeOptions(nodeId, heapMib, overrides));
         }
         return command;
     }
@@ -151,7 +160,12 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
      * The whole heap is mapped at the start, because only then does it get huge pages. The collector reuses the outermost
      * free regions, so the others stay untouched and cost no memory. See journal/design/garbage-collectors.md.
      */
-    private static List<String> createResidentSizeOptions(long heapMib, List<String> overrides) {
+    private List<String> createResidentSizeOptions(NodeId nodeId, long heapMib, List<String> overrides) {
+        long rank = machineNodes.stream()
+                .filter(otherId -> otherId.compareTo(nodeId) < 0)
+                .count();
+        Duration interval =
+                COLLECTION_INTERVAL.multipliedBy(machineNodes.size() + rank).dividedBy(machineNodes.size());
         String heapSize = overrides.stream()
                 .filter(option -> option.startsWith("-Xmx"))
                 .map(option -> option.substring("-Xmx".length()))
@@ -159,7 +173,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return List.of(
                 "-Xms" + heapSize,
                 "-XX:" + (heapMib >= MIN_HUGE_PAGE_HEAP_MIB ? "+" : "-") + "UseTransparentHugePages",
-                "-XX:ShenandoahGuaranteedGCInterval=" + MAX_COLLECTION_INTERVAL.toMillis());
+                "-XX:ShenandoahGuaranteedGCInterval=" + interval.toMillis());
     }
 
     private boolean shouldPinEventLoops() {
@@ -184,13 +198,21 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                     "too little memory for this machine's nodes; see jvm.memory_limit_bytes: limit_mib=%d node_count=%d min_mib_per_node=%d"
                             .formatted(limitMib, machineNodes.size(), MIN_MIB_PER_NODE));
         }
-        double budgetMib = (settings.memoryLimitBytes() > 0 ? 1 : DEFAULT_MEMORY_FRACTION) * limitMib;
+        double budgetMib = settings.memoryLimitBytes() > 0
+                ? limitMib
+                : computeDefaultBudgetMib(limitMib, settings.countCores(), machineNodes.size());
         double heapFraction = hasManyWorkers() ? MANY_WORKERS_HEAP_FRACTION : HEAP_FRACTION;
         double totalHeapMib = Math.max(
                 MIN_HEAP_FRACTION * budgetMib, heapFraction * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
         int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();
         return Math.clamp(
                 (long) (totalHeapMib * getMemoryWeight(nodeId) / totalWeight), MIN_HEAP_MIB, getMaxHeapMib(nodeId));
+    }
+
+    static long computeDefaultBudgetMib(long machineMib, int coreCount, int nodeCount) {
+        long usefulMib =
+                Math.max(BASE_USEFUL_MIB + USEFUL_MIB_PER_CORE * coreCount, MIN_USEFUL_MIB_PER_NODE * nodeCount);
+        return Math.min((long) (DEFAULT_MEMORY_FRACTION * machineMib), usefulMib);
     }
 
     /** Beside many workers memory is scarce, so the weights follow the live data. See journal/bugs/hang-7.md. */
@@ -200,7 +222,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         }
         return switch (nodeId.role()) {
             case LOCK, ADMIN -> 7;
-            case COMMITLOG -> 11;
+            case COMMITLOG -> 18;
             case WORKER -> 12;
             case GATEWAY -> 32;
             case CHUNKSTORE -> 58;

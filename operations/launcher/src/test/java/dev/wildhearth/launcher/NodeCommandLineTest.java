@@ -54,8 +54,8 @@ class NodeCommandLineTest {
                 .distinct()
                 .toList();
 
-        // 85% of (6,278 - 11 * 160) is 3,840, and the weights add up to 192.
-        assertThat(computeHeapsMib(6278, nodeIds)).startsWith(140, 220, 1160, 640, 240);
+        // 85% of (6,443 - 11 * 160) is 3,980, and the weights add up to 199.
+        assertThat(computeHeapsMib(6443, nodeIds)).startsWith(140, 360, 1160, 640, 240);
     }
 
     @Test
@@ -76,14 +76,32 @@ class NodeCommandLineTest {
     }
 
     @Test
-    void defaultBudgetIsThreeQuartersOfMachineMemory() {
+    void defaultBudgetIsAtMostThreeQuartersOfMachineMemory() {
         long machineMib =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        // With about 2 GiB per gateway, neither bound applies on any machine.
-        List<NodeId> nodeIds = createNodeIds(Role.GATEWAY, Math.toIntExact(Math.ceilDiv(machineMib, 2048)));
+        // With about 768 MiB per gateway, no other bound applies on any machine.
+        List<NodeId> nodeIds = createNodeIds(Role.GATEWAY, Math.toIntExact(Math.ceilDiv(machineMib, 768)));
         int expectedMib = computeHeapsMib(machineMib * 3 / 4, nodeIds).getFirst();
 
         assertThat(computeHeapsMib(0, nodeIds).getFirst()).isBetween(expectedMib, expectedMib + 1);
+    }
+
+    @Test
+    void defaultBudgetFollowsCoreCount() {
+        assertThat(NodeCommandLine.computeDefaultBudgetMib(128 << 10, 16, 25)).isEqualTo(24 << 10);
+        assertThat(NodeCommandLine.computeDefaultBudgetMib(128 << 10, 16, 80)).isEqualTo(60 << 10);
+        assertThat(NodeCommandLine.computeDefaultBudgetMib(8 << 10, 2, 1)).isEqualTo(6 << 10);
+    }
+
+    @Test
+    void givesEachNodeItsOwnCollectionInterval() {
+        var commandLine = new NodeCommandLine(directory, JvmSettings.DEFAULTS, ONE_NODE_PER_ROLE);
+
+        assertThat(ONE_NODE_PER_ROLE)
+                .flatMap(commandLine::createCommand)
+                .filteredOn(option -> option.startsWith("-XX:ShenandoahGuaranteedGCInterval="))
+                .map(option -> Integer.valueOf(option.replaceAll("\\D", "")))
+                .containsExactlyInAnyOrder(20_000, 24_000, 28_000, 32_000, 36_000);
     }
 
     @Test
