@@ -5,7 +5,6 @@ import dev.wildhearth.node.Logging;
 import dev.wildhearth.node.NodeProcess;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
-import dev.wildhearth.runtime.os.CompilationPacer;
 import dev.wildhearth.runtime.transport.NameResolution;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,7 +19,6 @@ public final class NodeMain {
 
     /** Takes {@code DIR ID [--pin-event-loops] [--quiet] [--stop-on-eof]}. A quiet node logs only to its file. */
     public static void main(String[] arguments) {
-        CompilationPacer.startPacing();
         Locale.setDefault(Locale.ROOT);
         NameResolution.disableCache();
         try {

@@ -54,22 +54,11 @@ final class LinuxScheduler {
 
     /** Returns, by CPU, the time that an event loop could have had at once: nice, idle and I/O wait. */
     Map<Integer, Long> readSpareNanos() throws IOException {
-        return readUnusedNanos(true);
-    }
-
-    /** Returns, by CPU, the time that no thread has used. */
-    Map<Integer, Long> readIdleNanos() throws IOException {
-        return readUnusedNanos(false);
-    }
-
-    private static Map<Integer, Long> readUnusedNanos(boolean includesNiceTime) throws IOException {
         var spareNanosByCpu = new HashMap<Integer, Long>();
         try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
             lines.skip(1).takeWhile(line -> line.startsWith("cpu")).forEach(line -> {
                 String[] fields = line.substring("cpu".length()).split(" ", -1);
-                long tickCount = (includesNiceTime ? Long.parseLong(fields[2]) : 0)
-                        + Long.parseLong(fields[4])
-                        + Long.parseLong(fields[5]);
+                long tickCount = Long.parseLong(fields[2]) + Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
                 spareNanosByCpu.put(Integer.parseInt(fields[0]), tickCount * NANOS_PER_TICK);
             });
         }
