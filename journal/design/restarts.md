@@ -85,3 +85,20 @@ No compiler option was changed. The next candidates are less inlining on crowded
 
 ## Heaps
 
+A heap becomes wholly resident in the first burst of logins, whatever is live in it. In `degraded.yaml`, the median use after a collection was 570 MiB of a gateway's 4,096, 760 of a store's 4,096,
+190 of a log replica's 2,048, 83 of a worker's 1,024 and 47 of a lock replica's 1,024. The cores limit a machine's load, so the default budget now follows them.
+
+**Wrong guess: that the unused space is free to take.** With a budget of 24 GiB, 23 became resident, and the collectors used about 2 cores after each recovery at full load, instead of 0.6. Stores
+had 60% of the collectors' time, and six degenerated cycles. That was before stores kept small resources encoded. With that change, one run at a quarter of the load gave each node of a role another heap,
+scaled to its load. These are its collectors' cores, multiplied up to the standard deployment:
+
+| Heaps as in a budget of | Stores | Gateways | Workers | Sum |
+|---|--:|--:|--:|--:|
+| No limit, 52 GiB resident | 0.13 | 0.05 | 0.08 | 0.26 |
+| 32 GiB (chosen for 16 cores) | 0.22 | 0.14 | 0.18 | 0.54 |
+| 24 GiB | 0.34 | 0.28 | 0.16 | 0.78 |
+
+The workers' regions differed, so their column shows little. The chosen default was not run at full size, and neither was 16 GiB. Log replicas got a larger weight, because a quarter of their heap
+retains the records that a restarted store replays.
+
+Nodes that started together also collected together, every 20 s, and [those cycles held most of the slowest edits](pacing.md). Each node of a machine now has its own interval, from 20 to 40 s. The gain was not measured.

@@ -24,7 +24,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
 
     // A heap becomes resident whatever is live in it, and the cores limit the load. See journal/design/restarts.md.
     private static final long BASE_USEFUL_MIB = 8192;
-    private static final long USEFUL_MIB_PER_CORE = 1024;
+    private static final long USEFUL_MIB_PER_CORE = 1536;
     private static final long MIN_USEFUL_MIB_PER_NODE = 768;
 
     /** A node's code, metadata and thread stacks. */

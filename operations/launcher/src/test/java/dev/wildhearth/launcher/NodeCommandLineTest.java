@@ -88,7 +88,7 @@ class NodeCommandLineTest {
 
     @Test
     void defaultBudgetFollowsCoreCount() {
-        assertThat(NodeCommandLine.computeDefaultBudgetMib(128 << 10, 16, 25)).isEqualTo(24 << 10);
+        assertThat(NodeCommandLine.computeDefaultBudgetMib(128 << 10, 16, 25)).isEqualTo(32 << 10);
         assertThat(NodeCommandLine.computeDefaultBudgetMib(128 << 10, 16, 80)).isEqualTo(60 << 10);
         assertThat(NodeCommandLine.computeDefaultBudgetMib(8 << 10, 2, 1)).isEqualTo(6 << 10);
     }
