@@ -3,8 +3,8 @@
 ## Problem
 
 The goals: no failed edit in a cold start, a rolling restart or a zone's return; a p99 of 500 ms in the cold start and 150 ms in a rolling
-restart; recovery from a total power loss in 20 s; and 16 GiB instead of 52. **Only the rolling restart of workers and storage meets its goal, and
-only at a sixth of the load.** [The earlier attempts](warm-up.md) predate credits and the login queue.
+restart; recovery from a total power loss in 20 s; and 16 GiB instead of 52. **Only the rolling restart meets its goal, and
+it was measured only at a quarter of the load or less.** [The earlier attempts](warm-up.md) predate credits and the login queue.
 
 One run each at 0aa478fa, on an idle 32-core machine with 16 server cores and under 0.02 cores of steal time:
 
@@ -46,7 +46,11 @@ One rolling restart of 14 nodes with 2,000 players on six cores, with 0.55 cores
 | Three gateways, 7 to 9 s apart | 4.6 s | 0.03% |
 
 The first two gateways' stops had at most 370 ms in any second. The third moved its players to two processes that were 12 and 4 s old.
+With 3,000 players, gateways 15 s apart had a p99 of 2.7 s and failed 0.003%; 35 s apart, 125 ms and none (0.26 and 0.42 cores of steal time). The command's own wait was not run under load.
 Refusing moves while the target has a standing queue was dropped before any run: the pauses of a new process leave its minimum delay at zero.
+
+With these changes, a cold start at full load in 24 GiB failed 3.5% of the edits of its 40 s, and a total power loss failed edits for 48 s. Cold starts at a quarter of the load on six cores failed 5.8% and 8.1% of 45 s, against 5.2% of 20 s
+before. **So they show no gain in either case.**
 
 ## Compilers
 
