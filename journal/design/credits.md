@@ -1,7 +1,8 @@
 # Credits
 
 Release 0.3.0 refused nothing. In `scenarios/overload.yaml`, its goodput at the peak was 8% of that in the capacity phase, 97% of the players
-starved, and a fifth of the edits still failed after the overload. [docs/overload.md](../../docs/overload.md) describes the result.
+starved, and a fifth of the edits still failed after the overload. This entry describes the first rule, which had four states and followed queueing delays.
+[A window by round trip](credit-window.md) has replaced it; the run queue and the protocol remain.
 
 ## Real runs
 
@@ -31,6 +32,9 @@ the burst after a gateway's pause made ordinary players heavy, and 6 of their ed
 
 The scenario still fails its last three columns, and some edit took over 10 s. The tail was not traced. The suspects are each overload's first 1.5 s, and players who leave the refusing state
 and must pass through that time again. `town-overload.yaml` passed at 6d738e2b, with a rate ratio of 1.07 and a p99 of 37 ms for other players.
+
+The last run of this rule, on the idle 32-core machine, had goodput ratios of 1.71, 1.94 and 1.20, no starved player, and no failure at capacity or afterwards. It missed the p99 to an outcome (up to 2.9 s),
+the slowest outcome (over 10 s) and the p99 after the crash (280 to 300 ms). Release 0.3.0 had 0.55, 0.13 and 0.16 there, with 52% starved.
 
 ## What the first design got wrong
 

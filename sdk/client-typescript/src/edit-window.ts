@@ -39,12 +39,15 @@ interface PendingEdit {
   /** The server's time after which the edit must not run. It is constant once the edit was sent. */
   deadlineUnixMillis?: bigint;
   submitMillis: number;
+  /** See `Edit.backlog_millis`. It is constant once the edit was sent. */
+  backlogMillis?: number;
   isSent: boolean;
   onNumbered?: (sequenceNumber: bigint) => void;
   resolve: (result: EditResult) => void;
 }
 
 const MAX_PENDING_EDITS = 1024;
+const MAX_BACKLOG_MILLIS = 2 ** 31 - 1;
 const MAX_PAYLOAD_BYTES = 8192;
 const MAX_EXPECTED_BLOCKS = 32;
 const MAX_EXPECTED_STACKS = 64;
@@ -167,6 +170,8 @@ export class EditWindow {
     if (edit.origin && this.needsPosition(edit) && needsMove(edit.origin)) return undefined;
     if (edit.sequenceNumber === undefined) {
       edit.sequenceNumber = ++this.lastSequenceNumber;
+      const newest = this.pendingEdits.at(-1) ?? edit;
+      edit.backlogMillis = Math.min(Math.max(0, newest.submitMillis - edit.submitMillis), MAX_BACKLOG_MILLIS);
       edit.onNumbered?.(edit.sequenceNumber);
     }
     if (edit.sequenceNumber > this.lastPositionedNumber) this.lastPositionedNumber = edit.sequenceNumber;
@@ -175,6 +180,7 @@ export class EditWindow {
       ...edit.action,
       sequenceNumber: edit.sequenceNumber,
       deadlineUnixMillis: edit.deadlineUnixMillis,
+      backlogMillis: edit.backlogMillis,
       origin: edit.origin?.position,
       teleportNumber: edit.origin?.teleportNumber,
     };

@@ -35,6 +35,18 @@ test("refuses only the edits that waited too long for a credit, and leaves no ga
   assert.deepEqual(await laterStatuses, ["saved", "saved"]);
 });
 
+test("reports the backlog behind an edit", async (context) => {
+  const { gateway } = await useUpCredit(context);
+  void gateway.submitEdits(1);
+
+  saveEdit(gateway, 2n, 3n, 0);
+
+  assert.deepEqual(
+    gateway.listEdits().map((edit) => edit.backlogMillis),
+    [0, 0, 1000],
+  );
+});
+
 test("refuses nothing without a maximum wait", async (context) => {
   const { gateway, statuses } = await useUpCredit(context);
 

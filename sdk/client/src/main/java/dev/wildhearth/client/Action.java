@@ -35,13 +35,14 @@ public record Action(
         return new Action(actionId, payload, anchor, blocks);
     }
 
-    Edit toEdit(long sequenceNumber, long deadlineUnixMillis, PlayerPath.Waypoint origin) {
+    Edit toEdit(long sequenceNumber, long deadlineUnixMillis, int backlogMillis, PlayerPath.Waypoint origin) {
         var edit = Edit.newBuilder()
                 .setOrigin(origin.position())
                 .setTeleportNumber(origin.teleportNumber())
                 .setSequenceNumber(sequenceNumber)
                 .setActionId(actionId)
                 .setPayload(payload)
+                .setBacklogMillis(backlogMillis)
                 .setDeadlineUnixMillis(deadlineUnixMillis);
         expectedBlocks.forEach(edit::addExpectedBlocks);
         if (anchor != null) {

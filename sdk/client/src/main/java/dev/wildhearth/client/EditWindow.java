@@ -34,6 +34,9 @@ final class EditWindow {
 
         long sequenceNumber;
 
+        /** See {@code Edit.backlog_millis}. It is constant once the edit was sent. */
+        int backlogMillis;
+
         /** The server's time after which the edit must not run, or 0. It is constant once the edit was sent. */
         long deadlineUnixMillis;
 
@@ -160,11 +163,17 @@ final class EditWindow {
         PendingEdit pending = isResend ? unsentEdits.remove() : queuedEdits.remove();
         if (!isResend) {
             pending.sequenceNumber = nextSequenceNumber++;
+            PendingEdit newest = queuedEdits.isEmpty() ? pending : queuedEdits.getLast();
+            pending.backlogMillis = Math.clamp(
+                    TimeUnit.NANOSECONDS.toMillis(newest.submitNanos - pending.submitNanos), 0, Integer.MAX_VALUE);
         }
         inFlightEdits.add(pending);
         lastPositionedNumber = Math.max(lastPositionedNumber, pending.sequenceNumber);
         Edit edit = pending.action.toEdit(
-                pending.sequenceNumber, pending.deadlineUnixMillis, requireNonNull(pending.origin));
+                pending.sequenceNumber,
+                pending.deadlineUnixMillis,
+                pending.backlogMillis,
+                requireNonNull(pending.origin));
         if (!isResend) {
             listener.onEditSent(edit);
         }

@@ -51,6 +51,15 @@ class EditCreditTest {
     }
 
     @Test
+    void reportsBacklogAndRepeatsItInResends() {
+        submitEdits(1);
+        saveEdit(2, 3, 0);
+        network.advanceTime(Duration.ofSeconds(4));
+
+        assertThat(connection.takeEdits()).hasSizeGreaterThan(1).allMatch(edit -> edit.getBacklogMillis() == 400);
+    }
+
+    @Test
     void refusesNothingWithoutMaxWait() {
         saveEdit(2, 3, 0);
         assertThat(connection.takeSequenceNumbers()).containsExactly(3L);

@@ -1,202 +1,143 @@
 package dev.wildhearth.gateway;
 
-import static dev.wildhearth.runtime.QueueDelay.TARGET_NANOS;
-
-import dev.wildhearth.cluster.edit.PlayerRequest.Pace;
 import dev.wildhearth.protocol.EditCredit;
-import dev.wildhearth.protocol.limit.TokenBucket;
+import dev.wildhearth.runtime.QueueDelay;
 import java.time.Duration;
 
 /**
- * How many edits one player may have in flight under overload. The states are described in docs/overload.md, and the
- * alternatives in journal/design/credits.md.
- *
- * <p>A throttled player's edit returns less than one credit if it met a delay above the target, and more below it. Every
- * player also earns credits at the same rate over time, so players who meet the same delay converge on the same rate.
+ * How many edits one player may have in flight: as many as were answered in the last 250 ms, plus a few spare ones. A player
+ * whose round trip exceeds that time thus keeps only the spare edits in queues, wherever those are, and players who meet the
+ * same round trip get the same rate. Further edits wait at the client, and are refused if that wait keeps growing. See
+ * docs/overload.md, and journal/design/credits.md for the alternatives.
  */
 final class EditCredits {
-    private enum State {
-        UNLIMITED,
-        /** The window is constant. A player whose backlog drains, as after a failover, does not fill it. */
-        CAPPED,
-        /** The window follows the delay. */
-        THROTTLED,
-        /** Like {@code THROTTLED}, and edits that wait too long for a credit are refused. */
-        REFUSING
-    }
+    private static final long TARGET_ROUND_TRIP_NANOS = Duration.ofMillis(250).toNanos();
 
-    /** How long an edit may wait for a credit. With its round trip, it is then saved within a second. */
+    private static final int SPARE_CREDITS = 6;
+    private static final int SPARE_CREDITS_WHILE_REFUSING = 2;
+
+    /** How long an edit may wait for a credit while refusing. With its round trip, it is then saved within a second. */
     private static final Duration MAX_WAIT = Duration.ofMillis(300);
 
-    /** Refusals start after this much throttling, and all limits end once no edit has met a delay for this long. */
-    private static final long PERSISTENCE_NANOS = Duration.ofMillis(1500).toNanos();
+    /** Refusals start when the wait for a credit exceeds {@link #excusedWaitNanos} by this much. */
+    private static final long MAX_WAIT_GROWTH_NANOS = Duration.ofMillis(600).toNanos();
 
-    /** A longer overload is not a failover's backlog, so it throttles light players too. */
-    private static final long MAX_CAPPED_NANOS = 3 * PERSISTENCE_NANOS;
+    /** A longer gap in a player's replies is an outage. */
+    private static final long OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** The unused credits that a player can have while edits meet a delay. */
-    private static final int MAX_SPARE_CREDITS = 8;
+    /** Below 80% of the capacity, the wait after an outage falls by at least this fraction of the elapsed time. */
+    private static final int MIN_DRAIN_DIVISOR = 4;
 
-    /** An edit without a delay adds this to the window. One with three times the target returns no credit. */
-    private static final double GAIN = 0.5;
+    /** Refusals end once no edit has waited for this long, which outlasts the lulls of an overload. */
+    private static final long RETENTION_NANOS = Duration.ofMillis(2500).toNanos();
 
-    private static final double EARNED_CREDITS_PER_NANO = 2e-9;
+    /** A shorter wait or delay is no sign of overload. */
+    private static final long NEGLIGIBLE_NANOS = QueueDelay.TARGET_NANOS / 2;
 
-    /** Keeps a player whose edits complete rarely from regaining all that their delay takes. */
-    private static final double MAX_EARNED_CREDITS_PER_EDIT = 0.4;
+    /** The servers count as delayed for this many replies after a slow one, however long those take. */
+    private static final int DELAY_RETENTION_REPLIES = 16;
 
-    /**
-     * On saturated cores most of the wait is spread over leases, redirects and queues that empty now and then. A heavy
-     * player's whole latency therefore has a target too, which is this multiple of the queue's.
-     */
-    private static final int LATENCY_TARGET_FACTOR = 3;
+    /** The replies per {@link #TARGET_ROUND_TRIP_NANOS} in the last round. */
+    private int earnedCredits;
 
-    /** With fewer edits in flight, the latency is not the player's own doing, and may be that of a slow disk. */
-    private static final int MIN_PIPELINED_EDITS = 2;
+    /** A round lasts until an edit is answered that had no credit at its start, so for at least one round trip. */
+    private int remainingRoundReplies = SPARE_CREDITS;
 
-    /** A standing queue of this length shows that a long latency is not only due to a slow disk or a failover. */
-    private static final long SATURATION_NANOS = TARGET_NANOS / 4;
+    private int roundReplyCount;
+    private long roundStartNanos;
+    private long lastReplyNanos;
 
-    private static final int ORDINARY_EDITS_PER_SECOND = 5;
+    private long replyCountSinceDelay = DELAY_RETENTION_REPLIES;
 
-    /** A player who is this many edits beyond the ordinary rate and its burst is heavy. A stall delivers fewer at once. */
-    private static final int HEAVY_DEBT = 24;
+    /** When an edit that had waited for a credit was last sent. */
+    private long lastWaitNanos;
 
-    private final TokenBucket ordinaryEdits = new TokenBucket(ORDINARY_EDITS_PER_SECOND, MAX_SPARE_CREDITS);
-    private State state = State.UNLIMITED;
-    private double window = EditWindow.SIZE;
-    private long stateStartNanos;
-    private long lastOverloadNanos;
-    private long lastCompletionNanos;
-    private long lastSaturationNanos;
-    private boolean isHeavy;
+    private long previousWaitNanos;
 
-    boolean isLimited() {
-        return state != State.UNLIMITED;
+    /** The wait that overload does not explain: an outage raises it in one step, and an overload gradually. */
+    private long excusedWaitNanos;
+
+    private boolean isRefusing;
+
+    EditCredits(long nowNanos) {
+        roundStartNanos = nowNanos;
+        lastReplyNanos = nowNanos;
+        lastWaitNanos = nowNanos;
     }
 
     boolean isRefusing() {
-        return state == State.REFUSING;
+        return isRefusing;
     }
 
     int getWindowSize() {
-        return (int) window;
-    }
-
-    /** Returns whether the connection starts with a limit. Its client may have a backlog from its time offline. */
-    boolean recordLogin(long clusterDelayNanos, long nowNanos) {
-        if (clusterDelayNanos > TARGET_NANOS / 2) {
-            startLimit(0, nowNanos);
-        }
-        return isLimited();
-    }
-
-    /** Classifies a new edit by the player's recent rate. */
-    Pace chargePace(long nowNanos) {
-        double balance = ordinaryEdits.getBalance(nowNanos);
-        isHeavy = balance <= -HEAVY_DEBT;
-        if (balance > -HEAVY_DEBT - MAX_SPARE_CREDITS) {
-            ordinaryEdits.consume(1);
-        }
-        return balance >= 1 ? Pace.ORDINARY : Pace.BULK;
-    }
-
-    /** Returns whether an edit that arrived at {@code arrivalNanos} has waited too long because of a lasting overload. */
-    boolean isOverdue(long arrivalNanos, long nowNanos) {
-        return state == State.REFUSING
-                && nowNanos - arrivalNanos > MAX_WAIT.toNanos()
-                && nowNanos - lastOverloadNanos <= PERSISTENCE_NANOS;
+        return Math.min(EditWindow.SIZE, earnedCredits + (isRefusing ? SPARE_CREDITS_WHILE_REFUSING : SPARE_CREDITS));
     }
 
     /**
-     * Records a new edit, with which {@code inFlightCount} are unanswered, and returns whether that starts a limit. The first
-     * reply would come too late for that, because it waits in the growing queue.
-     */
-    boolean recordAdmission(long queueDelayNanos, int inFlightCount, long nowNanos) {
-        if (queueDelayNanos > SATURATION_NANOS) {
-            lastSaturationNanos = nowNanos;
-        }
-        if (queueDelayNanos <= TARGET_NANOS) {
-            return false;
-        }
-        if (state == State.UNLIMITED) {
-            startLimit(inFlightCount, nowNanos);
-            return true;
-        }
-        if (state == State.CAPPED && inFlightCount >= getWindowSize()) {
-            enterState(State.THROTTLED, nowNanos);
-        }
-        return false;
-    }
-
-    /**
-     * Records an answered edit, which leaves {@code inFlightCount} others at workers.
+     * Records the first transmission of an edit to a worker.
      *
-     * @param latencyNanos the time since the edit was first sent to a worker
+     * @param waitNanos how long the edit has waited for a credit, at the client and at this gateway, up to the submission
+     *     of the player's newest edit. A single burst thus has no wait.
      */
-    void recordCompletion(
-            long gatewayDelayNanos, long workerDelayNanos, long latencyNanos, int inFlightCount, long nowNanos) {
-        long delayNanos = gatewayDelayNanos + workerDelayNanos;
-        // An edit's own delay is part of the overload, however long no other edit has completed.
-        boolean usesLatency =
-                state == State.REFUSING || (isHeavy && nowNanos - lastSaturationNanos <= PERSISTENCE_NANOS);
-        long ownDelayNanos = usesLatency ? gatewayDelayNanos + latencyNanos : delayNanos;
-        if (isLimited() && nowNanos - ownDelayNanos - lastOverloadNanos > PERSISTENCE_NANOS) {
-            state = State.UNLIMITED;
-            window = EditWindow.SIZE;
+    void recordDispatch(long waitNanos, long nowNanos) {
+        long growthNanos = waitNanos - previousWaitNanos;
+        previousWaitNanos = waitNanos;
+        if (growthNanos > OUTAGE_NANOS) {
+            excusedWaitNanos = Math.max(excusedWaitNanos, growthNanos);
         }
-        if (inFlightCount >= MIN_PIPELINED_EDITS && (isLimited() || isHeavy)) {
-            delayNanos = Math.max(delayNanos, ownDelayNanos / LATENCY_TARGET_FACTOR);
+        if (replyCountSinceDelay >= DELAY_RETENTION_REPLIES) {
+            // The growth is due to the player's link or rate limit.
+            excusedWaitNanos = Math.max(excusedWaitNanos, Math.min(waitNanos, excusedWaitNanos + growthNanos));
+        } else if (waitNanos > NEGLIGIBLE_NANOS) {
+            long elapsedNanos = Math.min(nowNanos - lastWaitNanos, TARGET_ROUND_TRIP_NANOS);
+            excusedWaitNanos = Math.max(0, excusedWaitNanos - elapsedNanos / MIN_DRAIN_DIVISOR);
+            lastWaitNanos = nowNanos;
+            isRefusing |= waitNanos > excusedWaitNanos + MAX_WAIT_GROWTH_NANOS;
         }
-        if (delayNanos > TARGET_NANOS) {
-            // Edits that wait for the gateway's loop are not counted yet, so their player cannot be seen to fill a
-            // window.
-            recordOverload(isHeavy || gatewayDelayNanos > TARGET_NANOS, inFlightCount, nowNanos);
-        }
-        if (state == State.THROTTLED || state == State.REFUSING) {
-            double step = GAIN * (1 - (double) delayNanos / TARGET_NANOS);
-            double earned = Math.min(
-                    MAX_EARNED_CREDITS_PER_EDIT, EARNED_CREDITS_PER_NANO * (double) (nowNanos - lastCompletionNanos));
-            int maxWindow = delayNanos > TARGET_NANOS
-                    ? Math.min(inFlightCount + MAX_SPARE_CREDITS, EditWindow.SIZE)
-                    : EditWindow.SIZE;
-            window = Math.clamp(window + Math.max(-1, step + earned), 1, maxWindow);
-        }
-        lastCompletionNanos = nowNanos;
     }
 
-    /** Records an edit that was shed. It shows that the overload lasts, although it was answered quickly. */
-    void recordShedEdit(int inFlightCount, long nowNanos) {
-        recordOverload(true, inFlightCount, nowNanos);
+    /** Returns whether an edit that this gateway has held for {@code heldNanos} would have been refused by an SDK. */
+    boolean isOverdue(long heldNanos) {
+        return isRefusing && heldNanos > MAX_WAIT.toNanos();
+    }
+
+    /**
+     * Records an answered edit.
+     *
+     * @param latencyNanos the time since its dispatch
+     * @param gatewayDelayNanos the longest recent wait in this gateway's queues
+     */
+    void recordReply(long latencyNanos, long gatewayDelayNanos, long nowNanos) {
+        long elapsedNanos = nowNanos - lastReplyNanos;
+        lastReplyNanos = nowNanos;
+        updateRound(nowNanos);
+        long delayNanos = latencyNanos + gatewayDelayNanos;
+        replyCountSinceDelay = delayNanos > NEGLIGIBLE_NANOS ? 0 : replyCountSinceDelay + 1;
+        isRefusing &= nowNanos - delayNanos - lastWaitNanos < RETENTION_NANOS;
+        if (Math.min(elapsedNanos, delayNanos) > OUTAGE_NANOS) {
+            excusedWaitNanos = Math.max(excusedWaitNanos, delayNanos);
+        } else if (previousWaitNanos + delayNanos < TARGET_ROUND_TRIP_NANOS) {
+            excusedWaitNanos = 0;
+        }
     }
 
     EditCredit toMessage(long lastCompletedNumber) {
         return EditCredit.newBuilder()
-                .setMaxSequenceNumber(isLimited() ? lastCompletedNumber + getWindowSize() : 0)
-                .setMaxWaitMillis(state == State.REFUSING ? (int) MAX_WAIT.toMillis() : 0)
+                .setMaxSequenceNumber(lastCompletedNumber + getWindowSize())
+                .setMaxWaitMillis(isRefusing ? (int) MAX_WAIT.toMillis() : 0)
                 .build();
     }
 
-    private void recordOverload(boolean mustThrottle, int inFlightCount, long nowNanos) {
-        if (state == State.UNLIMITED) {
-            startLimit(inFlightCount, nowNanos);
+    /** Replies arrive in bunches, so a rate over less than a whole round trip would be too high. */
+    private void updateRound(long nowNanos) {
+        roundReplyCount++;
+        if (--remainingRoundReplies == 0) {
+            // A short round, as in a lull, at most doubles the window, or adds the spare credits while refusing.
+            long elapsedNanos = Math.max(nowNanos - roundStartNanos, TARGET_ROUND_TRIP_NANOS / (isRefusing ? 1 : 2));
+            remainingRoundReplies = getWindowSize();
+            earnedCredits = Math.clamp(roundReplyCount * TARGET_ROUND_TRIP_NANOS / elapsedNanos, 0, EditWindow.SIZE);
+            roundReplyCount = 0;
+            roundStartNanos = nowNanos;
         }
-        lastOverloadNanos = nowNanos;
-        if (state == State.CAPPED && (mustThrottle || nowNanos - stateStartNanos >= MAX_CAPPED_NANOS)) {
-            enterState(State.THROTTLED, nowNanos);
-        } else if (state == State.THROTTLED && nowNanos - stateStartNanos >= PERSISTENCE_NANOS) {
-            enterState(State.REFUSING, nowNanos);
-        }
-    }
-
-    private void startLimit(int inFlightCount, long nowNanos) {
-        enterState(State.CAPPED, nowNanos);
-        lastOverloadNanos = nowNanos;
-        window = Math.min(inFlightCount + MAX_SPARE_CREDITS, EditWindow.SIZE);
-    }
-
-    private void enterState(State newState, long nowNanos) {
-        state = newState;
-        stateStartNanos = nowNanos;
     }
 }

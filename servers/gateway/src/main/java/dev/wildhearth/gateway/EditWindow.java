@@ -6,7 +6,6 @@ import static dev.wildhearth.protocol.Outcome.RETRY;
 import static dev.wildhearth.protocol.Outcome.SAVED;
 
 import com.google.protobuf.ByteString;
-import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.edit.WorkerTrace;
@@ -17,6 +16,7 @@ import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.EditTrace;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.limit.RequestLimits;
+import dev.wildhearth.protocol.limit.TokenBucket;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class EditWindow {
     static final int SIZE = PlayerRecord.OUTCOME_WINDOW;
 
+    /** Workers run the edits beyond this rate in a class of their own. */
+    private static final int ORDINARY_EDITS_PER_SECOND = 5;
+
+    private static final int ORDINARY_EDIT_BURST = 8;
+
     private final GatewayServices services;
     private final RequestQueue requests;
     private final FrameSender sender;
@@ -46,7 +51,8 @@ final class EditWindow {
     private final long clientId;
     private final @Nullable PlayerLimits limits;
     private final RetriedEdits retriedEdits = new RetriedEdits();
-    private final EditCredits credits = new EditCredits();
+    private final EditCredits credits;
+    private final TokenBucket ordinaryEdits = new TokenBucket(ORDINARY_EDITS_PER_SECOND, ORDINARY_EDIT_BURST);
 
     /** The last {@code SIZE} outcomes up to {@code lastCompleted}, by sequence number modulo {@code SIZE}. */
     private final Outcome[] outcomes = new Outcome[SIZE];
@@ -64,6 +70,8 @@ final class EditWindow {
 
     /** The edits after {@code lastCompleted}, up to this sequence number, are in {@code requests}. */
     private long lastAdmitted;
+
+    private long lastArrivalNanos;
 
     EditWindow(
             GatewayServices services,
@@ -92,10 +100,8 @@ final class EditWindow {
             outcomes[(int) (number % SIZE)] = player.findOutcome(number).orElseThrow();
             storePayload(number, player.getReply(number));
         }
-        if (limits != null
-                && credits.recordLogin(
-                        services.load().computeClusterDelayNanos(),
-                        services.loop().getMonotonicNanos())) {
+        credits = new EditCredits(services.loop().getMonotonicNanos());
+        if (limits != null) {
             publishCredits();
         }
     }
@@ -173,12 +179,9 @@ final class EditWindow {
             }
             BlockPosition anchor = edit.hasAnchor() ? services.clampPosition(edit.getAnchor()) : actor.position();
             lastAdmitted++;
+            lastArrivalNanos = nowNanos;
             effects.recordAdmission(sequenceNumber);
             requests.addRequest(new EditRequest(edit, preconditions, actor, anchor.getChunkId(), nowNanos));
-            long delayNanos = services.load().getGatewayDelayNanos() + requests.getWorkerDelayNanos();
-            if (limits != null && credits.recordAdmission(delayNanos, (int) (lastAdmitted - lastCompleted), nowNanos)) {
-                publishCredits();
-            }
             return actor.position();
         }
         retriedEdits.recordArrival(edit, currentActor, nowNanos);
@@ -198,34 +201,21 @@ final class EditWindow {
     }
 
     private void updateCredits(PlayerReply.Completed completed, long sendNanos, long nowNanos) {
-        boolean wasLimited = credits.isLimited();
-        if (completed.outcome().equals(EditProtocol.OVERLOADED)) {
-            credits.recordShedEdit(requests.getSentCount(), nowNanos);
-        } else {
-            // The worker's standing queue excludes failures and leases, and the edit's own wait excludes other players.
-            long workerDelayNanos =
-                    Math.min(requests.getWorkerDelayNanos(), TimeUnit.MICROSECONDS.toNanos(completed.lockWaitMicros()));
-            credits.recordCompletion(
-                    services.load().getGatewayDelayNanos(),
-                    workerDelayNanos,
-                    nowNanos - sendNanos,
-                    requests.getSentCount(),
-                    nowNanos);
-        }
+        credits.recordReply(nowNanos - sendNanos, services.load().getPeakDelayNanos(), nowNanos);
         services.degradation()
                 .recordEdit(
                         TimeUnit.MICROSECONDS.toNanos(completed.lockWaitMicros()),
                         requests.getWorkerDelayNanos(),
                         credits.isRefusing());
-        if (wasLimited || credits.isLimited()) {
+        if (credits.isRefusing()) {
             services.metrics().limitedEdits.increment();
-            publishCredits();
         }
+        publishCredits();
     }
 
     /** Edits beyond the window wait in {@code requests}, so it also holds for a client that is not told its credit. */
     private void publishCredits() {
-        requests.setCreditCount(credits.isLimited() ? credits.getWindowSize() : Integer.MAX_VALUE);
+        requests.setCreditCount(credits.getWindowSize());
         if (sender.getFeatures().contains(Feature.CREDITS)) {
             sender.startReply().setEditCredit(credits.toMessage(lastCompleted));
         }
@@ -273,7 +263,8 @@ final class EditWindow {
         private final Preconditions preconditions;
         private final Actor actor;
         private final long arrivalNanos;
-        private final PlayerRequest.Pace pace;
+        private final long clientWaitNanos;
+        private PlayerRequest.Pace pace;
 
         /** When the edit was first sent to a worker, or 0. */
         private long sendNanos;
@@ -288,13 +279,18 @@ final class EditWindow {
             this.preconditions = preconditions;
             this.actor = actor;
             this.arrivalNanos = arrivalNanos;
-            pace = credits.chargePace(arrivalNanos);
+            clientWaitNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(edit.getBacklogMillis()));
+            // A refusing player's rate at this gateway is only its share, which can be below the ordinary rate.
+            boolean isOrdinary = !credits.isRefusing() && ordinaryEdits.tryConsume(1, arrivalNanos);
+            pace = isOrdinary ? PlayerRequest.Pace.ORDINARY : PlayerRequest.Pace.BULK;
         }
 
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
-            long nowNanos = credits.isLimited() ? services.loop().getMonotonicNanos() : arrivalNanos;
-            sendNanos = sendNanos == 0 ? nowNanos : sendNanos;
+            long nowNanos = services.loop().getMonotonicNanos();
+            if (limits != null && sendNanos == 0) {
+                recordDispatch(nowNanos);
+            }
             return new PlayerRequest.Edit(
                     requestId,
                     actor,
@@ -308,7 +304,19 @@ final class EditWindow {
                     wasRedirected,
                     wasUnanswered() || sequenceNumber <= lastResumed,
                     effects.hasView(),
-                    !wasUnanswered() && credits.isOverdue(arrivalNanos, nowNanos) ? PlayerRequest.Pace.OVERDUE : pace);
+                    pace);
+        }
+
+        private void recordDispatch(long nowNanos) {
+            sendNanos = nowNanos;
+            boolean wasRefusing = credits.isRefusing();
+            credits.recordDispatch(clientWaitNanos + lastArrivalNanos - arrivalNanos, nowNanos);
+            if (credits.isOverdue(nowNanos - arrivalNanos)) {
+                pace = PlayerRequest.Pace.OVERDUE;
+            }
+            if (credits.isRefusing() != wasRefusing) {
+                publishCredits();
+            }
         }
 
         @Override

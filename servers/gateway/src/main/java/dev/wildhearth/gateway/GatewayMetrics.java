@@ -28,7 +28,7 @@ final class GatewayMetrics {
                 metrics.getGauge("gateway_connections", "Player connections, including logins and logouts in progress");
         logins = metrics.getCounter("gateway_logins_total", "Completed logins");
         limitedEdits = metrics.getCounter(
-                "gateway_limited_edits_total", "Edits that completed while overload limited their player's credit");
+                "gateway_limited_edits_total", "Edits that completed while their player's further edits were refused");
         egressBytes = metrics.getCounter("gateway_egress_bytes_total", "Frame bytes sent to players");
         egressFrames = metrics.getCounter("gateway_egress_frames_total", "Frames sent to players");
         acknowledgementLatency = metrics.getHistogram(

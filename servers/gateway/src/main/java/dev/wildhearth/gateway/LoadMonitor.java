@@ -44,6 +44,7 @@ final class LoadMonitor {
     private long meanDelayNanos;
     private long lowSampleCount;
     private boolean isCongested;
+    private long peakDelayNanos;
 
     LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos, FlushDelay flushDelay) {
         this.flushDelay = flushDelay;
@@ -71,6 +72,11 @@ final class LoadMonitor {
         return lowSampleCount >= RECEDING_SAMPLE_COUNT ? Congestion.RECEDING : Congestion.PERSISTENT;
     }
 
+    /** Returns the longest recent delay, less the time since. Unlike the {@link QueueDelay}, it shows a pause. */
+    long getPeakDelayNanos() {
+        return peakDelayNanos;
+    }
+
     /** Adds the delay of the median worker, so that one overloaded town does not count. */
     long computeClusterDelayNanos() {
         return getGatewayDelayNanos() + workerDelayNanos.getAsLong();
@@ -91,6 +97,7 @@ final class LoadMonitor {
     private void finishSample(long dueNanos) {
         long nowNanos = loop.getMonotonicNanos();
         lastSampleDelayNanos = Math.max(0, nowNanos - dueNanos) + transportDelayNanos;
+        peakDelayNanos = Math.max(lastSampleDelayNanos, peakDelayNanos - SAMPLE_PERIOD_NANOS);
         queueDelay.recordDelay(lastSampleDelayNanos, nowNanos);
         lowSampleCount = lastSampleDelayNanos > CONGESTION_THRESHOLD_NANOS ? 0 : lowSampleCount + 1;
         meanDelayNanos += (Math.min(lastSampleDelayNanos, MAX_SAMPLE_NANOS) - meanDelayNanos) / MEAN_SAMPLE_COUNT;

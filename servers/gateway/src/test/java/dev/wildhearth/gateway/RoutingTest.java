@@ -77,26 +77,28 @@ class RoutingTest {
 
     @Test
     void shrinksResentBacklogWhileWorkerIsFull() {
+        TestClient administrator = fixture.logIn("2 admin");
         firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
-        LongStream.rangeClosed(1, 64).forEach(number -> client.sendEdit(number, SPAWN));
+        LongStream.rangeClosed(1, 64).forEach(number -> administrator.sendEdit(number, SPAWN));
         fixture.runMillis(1500);
         assertThat(firstWorker.receivedEdits.size()).isBetween(64, 3 * 64);
 
         firstWorker.interceptor = _ -> null;
         fixture.runMillis(400);
 
-        assertThat(client.received.getEditRepliesCount()).isEqualTo(64);
-        assertThat(client.waitForReplies(64)).allMatch(reply -> reply.endsWith("SAVED"));
+        assertThat(administrator.received.getEditRepliesCount()).isEqualTo(64);
+        assertThat(administrator.waitForReplies(64)).allMatch(reply -> reply.endsWith("SAVED"));
     }
 
     @Test
     void sendsWholeBacklogOnceWorkerStopsAskingForRetries() {
+        TestClient administrator = fixture.logIn("2 admin");
         firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
-        client.sendEdit(1, SPAWN);
+        administrator.sendEdit(1, SPAWN);
         fixture.runMillis(100);
         firstWorker.node.pause();
         firstWorker.receivedEdits.clear();
-        LongStream.rangeClosed(2, 64).forEach(number -> client.sendEdit(number, SPAWN));
+        LongStream.rangeClosed(2, 64).forEach(number -> administrator.sendEdit(number, SPAWN));
         fixture.runMillis(2400);
 
         firstWorker.node.resume();

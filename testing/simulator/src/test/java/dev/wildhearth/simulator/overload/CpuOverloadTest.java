@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +41,6 @@ class CpuOverloadTest {
     }
 
     @Test
-    @KnownBug(id = "hang-29", failure = "time to an outcome")
     void answersFirstEditsOfSuddenOverloadWithinTwoSeconds() {
         try (var cluster = new TestCluster()) {
             var load = new OpenLoopLoad(cluster, PLAYER_COUNT);
@@ -80,6 +81,59 @@ class CpuOverloadTest {
             assertThat(otherPhase.getMaxLatency())
                     .as("latency outside the town")
                     .isLessThan(Duration.ofMillis(200));
+        }
+    }
+
+    /** Each edit in the market needs its player's chunk and one chunk that all workers want. */
+    @Test
+    void contendedMarketDoesNotDelayOtherPlayers() {
+        try (var cluster = new TestCluster()) {
+            int chunkCount = SimulationSettings.WORLD_SIDE_CHUNKS * SimulationSettings.WORLD_SIDE_CHUNKS;
+            IntFunction<Position> selectPosition =
+                    index -> TestCluster.createChunkPosition(index * chunkCount / 85, Town.BUILDING_HEIGHT);
+            var others = new OpenLoopLoad(cluster, 56, 0, index -> selectPosition.apply(29 + index));
+            var market = new OpenLoopLoad(
+                    cluster, 28, PLAYER_COUNT, index -> selectPosition.apply(1 + index), selectPosition.apply(0));
+            slowDownRole(cluster, Role.WORKER);
+
+            OpenLoopLoad.Phase otherOnset = others.startPhase(PLAYER_COUNT, Duration.ofSeconds(8));
+            OpenLoopLoad.Phase onset = market.runPhase(PEAK_EDITS_PER_SECOND / 4.0, Duration.ofSeconds(8));
+            OpenLoopLoad.Phase otherPhase = others.startPhase(PLAYER_COUNT, Duration.ofSeconds(7));
+            OpenLoopLoad.Phase marketPhase = market.runPhase(PEAK_EDITS_PER_SECOND / 4.0, Duration.ofSeconds(7));
+            finishRun(cluster, market, others);
+
+            assertThat(onset.getMaxLatency()).as("time to an outcome").isLessThan(Duration.ofSeconds(5));
+            assertThat(marketPhase.getFailedCount())
+                    .as("refusals in the market")
+                    .isPositive();
+            assertThat(marketPhase.computeLowestShare())
+                    .as("lowest share in the market: %s", marketPhase)
+                    .isGreaterThan(0.5);
+            assertThat(otherOnset.getFailedCount() + otherPhase.getFailedCount())
+                    .as("failures outside the market")
+                    .isZero();
+            assertThat(otherPhase.getMaxLatency())
+                    .as("latency outside the market")
+                    .isLessThan(Duration.ofMillis(200));
+        }
+    }
+
+    /** Neither a gateway nor a worker has a queue. The log's cost per byte is not amortized by larger batches. */
+    @Test
+    void boundsLatencyWhenCommitLogIsOverloaded() {
+        try (var cluster = new TestCluster()) {
+            var load = new OpenLoopLoad(cluster, PLAYER_COUNT);
+            var logCosts = new CpuCosts(0, 0, 3000, 0);
+            cluster.servers
+                    .getNodes(Role.COMMITLOG)
+                    .forEach(node -> node.getMachine().setCpuCosts(logCosts));
+
+            OpenLoopLoad.Phase peak = load.runPhase(PEAK_EDITS_PER_SECOND, Duration.ofSeconds(10));
+            finishRun(cluster, load);
+
+            assertThat(peak.getMaxLatency()).as("time to an outcome: %s", peak).isLessThan(Duration.ofSeconds(5));
+            assertThat(peak.getFailedCount()).as("refusals").isPositive();
+            assertThat(peak.computeLowestShare()).as("lowest share: %s", peak).isGreaterThan(0.5);
         }
     }
 

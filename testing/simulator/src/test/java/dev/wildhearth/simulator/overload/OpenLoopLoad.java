@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Players without {@code admin}, who submit small edits at a given rate, whatever the results. Each edits its own chunk, and no rule rejects an edit. */
 final class OpenLoopLoad {
@@ -83,8 +84,17 @@ final class OpenLoopLoad {
                         playerIndex * (CHUNK_COUNT - 1) / playerCount, Town.BUILDING_HEIGHT));
     }
 
-    /** Logs the players in, evenly spread over the gateways, and saves one edit of each. */
-    OpenLoopLoad(TestCluster cluster, int playerCount, int playerIdOffset, IntFunction<Position> selectPosition) {
+    /**
+     * Logs the players in, evenly spread over the gateways, and saves one edit of each.
+     *
+     * @param sharedPositions every edit changes these too
+     */
+    OpenLoopLoad(
+            TestCluster cluster,
+            int playerCount,
+            int playerIdOffset,
+            IntFunction<Position> selectPosition,
+            Position... sharedPositions) {
         this.cluster = cluster;
         for (int playerIndex = 0; playerIndex < playerCount; playerIndex++) {
             Position position = selectPosition.apply(playerIndex);
@@ -93,7 +103,10 @@ final class OpenLoopLoad {
             var player = new Player(
                     cluster.startClient(
                             PlayerTransport.FIRST_TELEPORTING_PLAYER_ID + playerIdOffset + playerIndex, settings),
-                    Actions.triggerExplosion(List.of(position), 1));
+                    Actions.triggerExplosion(
+                            Stream.concat(Stream.of(position), Stream.of(sharedPositions))
+                                    .toList(),
+                            1));
             player.client().getSdk().moveTo(position);
             cluster.saveEdit(player.client(), player.edit());
             players.add(player);
