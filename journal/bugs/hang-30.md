@@ -21,4 +21,10 @@ A gateway's credits are unchanged, so a heavy player whose backlog drains slowly
 It passed the simulated test, and was not run on real processes. It treats every stall as an outage, and [hang-32](hang-32.md) had just shown that a slow log
 is a stall under which large edits must be shed. The two changes were not tried together, so the simpler one stayed.
 
-**Test.** `OverloadTest.refusesNoLargeEditThatWaitsForOutage` is an expected failure.
+**Fix.** No outage is detected at all. Each request carries the edit's age, with its wait at the client, and `LargeEditShedder` compares the mean age at dispatch in consecutive
+intervals of 500 ms. Ages fall while an outage's backlog drains. They rise under overload, and stay level for a closed loop behind a slow log, and both of these are shed.
+The trend of the queue's length would not do: credits keep that constant while the backlog drains at the clients.
+
+**Limits.** Near the capacity, ages fall by less than their noise, so edits can still be shed. So can those of an outage that starts during a backlog of 500 ms or more.
+
+**Tests.** `OverloadTest.refusesNoLargeEditThatWaitsForOutage`, which was an expected failure, and `PromisesIT` for the slow log.

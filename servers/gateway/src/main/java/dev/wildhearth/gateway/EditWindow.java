@@ -288,6 +288,7 @@ final class EditWindow {
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
             long nowNanos = services.loop().getMonotonicNanos();
+            long ageNanos = clientWaitNanos + nowNanos - arrivalNanos;
             if (limits != null && sendNanos == 0) {
                 recordDispatch(nowNanos);
             }
@@ -304,7 +305,8 @@ final class EditWindow {
                     wasRedirected,
                     wasUnanswered() || sequenceNumber <= lastResumed,
                     effects.hasView(),
-                    pace);
+                    pace,
+                    Math.clamp(TimeUnit.NANOSECONDS.toMillis(ageNanos), 0, Integer.MAX_VALUE));
         }
 
         private void recordDispatch(long nowNanos) {

@@ -138,7 +138,8 @@ public class EditBenchmark extends Microbenchmark {
                 false,
                 false,
                 true,
-                PlayerRequest.Pace.ORDINARY);
+                PlayerRequest.Pace.ORDINARY,
+                0);
     }
 
     private void runRequests(List<PlayerRequest> requests) {

@@ -195,7 +195,8 @@ final class BrokenAssemblies {
                         edit.isRedirected(),
                         edit.wasUnanswered(),
                         edit.needsDeltas(),
-                        edit.pace())
+                        edit.pace(),
+                        edit.ageMillis())
                 : request;
     }
 

@@ -53,6 +53,7 @@ public sealed interface PlayerRequest {
      * @param isRedirected whether a worker chose {@code anchorChunk}, in which case none redirects the edit again
      * @param wasUnanswered whether a worker may have received the edit and then stopped, perhaps because of its rule
      * @param needsDeltas whether the player has a view, which the reply is to update
+     * @param ageMillis how long the edit has waited before this transmission, at the client and at the gateway
      */
     @Tag(3)
     record Edit(
@@ -68,7 +69,8 @@ public sealed interface PlayerRequest {
             boolean isRedirected,
             boolean wasUnanswered,
             boolean needsDeltas,
-            Pace pace)
+            Pace pace,
+            int ageMillis)
             implements PlayerRequest {
         @Override
         public long playerId() {

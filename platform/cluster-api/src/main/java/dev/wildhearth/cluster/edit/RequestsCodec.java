@@ -60,6 +60,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
         writer.writeBoolean(edit.wasUnanswered());
         writer.writeBoolean(edit.needsDeltas());
         PACE_CODEC.write(writer, edit.pace());
+        writer.writeInt(edit.ageMillis());
     }
 
     private static PlayerRequest readAbbreviatedEdit(ByteReader reader, @Nullable PlayerRequest previous) {
@@ -79,6 +80,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                PACE_CODEC.read(reader));
+                PACE_CODEC.read(reader),
+                reader.readInt());
     }
 }

@@ -58,6 +58,7 @@ class RequestsCodecTest {
                 number == 2,
                 number % 2 == 1,
                 number == 1,
-                List.of(PlayerRequest.Pace.values()).get(number % 3));
+                List.of(PlayerRequest.Pace.values()).get(number % 3),
+                number % 4 * 1500);
     }
 }

@@ -98,6 +98,7 @@ class WorkerLinkTest {
                 false,
                 false,
                 false,
-                PlayerRequest.Pace.ORDINARY);
+                PlayerRequest.Pace.ORDINARY,
+                0);
     }
 }

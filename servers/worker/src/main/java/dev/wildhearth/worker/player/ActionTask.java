@@ -20,6 +20,7 @@ import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
@@ -58,6 +59,11 @@ final class ActionTask extends PlayerTask {
     @Override
     protected long getArrivalNanos() {
         return action.arrivalNanos;
+    }
+
+    @Override
+    protected long getAgeOnArrivalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(action.request.ageMillis());
     }
 
     @Override

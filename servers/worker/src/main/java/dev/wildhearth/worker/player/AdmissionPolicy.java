@@ -4,12 +4,10 @@ import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerRequest.Pace;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.routing.EditRouter;
-import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceId;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Decides on which worker an action runs, in which class of work, and whether it runs at all. */
@@ -17,26 +15,13 @@ final class AdmissionPolicy {
     /** Bounds the leases that one player's backlog requests before any of its cost is charged. */
     private static final int MAX_EARLY_RESOURCE_COUNT = 16;
 
-    /**
-     * A shorter burst of large edits loses nothing. Small ones are never shed, because recording that one has expired
-     * costs as much as running it. See journal/design/overload.md.
-     */
-    private static final long MIN_SHEDDING_BACKLOG_NANOS = Duration.ofSeconds(1).toNanos();
-
     private final WorkerContext worker;
-    private final EditScheduler scheduler;
     private final EditRouter router;
     private final LargeEditLimiter largeEdits;
     private final PlayerBudgets budgets;
 
-    AdmissionPolicy(
-            WorkerContext worker,
-            EditScheduler scheduler,
-            EditRouter router,
-            LargeEditLimiter largeEdits,
-            PlayerBudgets budgets) {
+    AdmissionPolicy(WorkerContext worker, EditRouter router, LargeEditLimiter largeEdits, PlayerBudgets budgets) {
         this.worker = worker;
-        this.scheduler = scheduler;
         this.router = router;
         this.largeEdits = largeEdits;
         this.budgets = budgets;
@@ -100,8 +85,6 @@ final class AdmissionPolicy {
     }
 
     private boolean isOverdue(Action action) {
-        return action.request.pace() == Pace.OVERDUE
-                || (scheduler.getLargeBacklogNanos() >= MIN_SHEDDING_BACKLOG_NANOS
-                        && worker.loop().getMonotonicNanos() - action.arrivalNanos > MIN_SHEDDING_BACKLOG_NANOS / 2);
+        return action.request.pace() == Pace.OVERDUE || largeEdits.getShedder().isOverdue(action.arrivalNanos);
     }
 }

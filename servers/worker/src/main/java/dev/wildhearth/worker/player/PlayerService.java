@@ -45,7 +45,7 @@ public final class PlayerService {
         queueDelayNanos = scheduler::getQueueDelayNanos;
         budgets = new PlayerBudgets(worker.settings().limits().playerCostPerSecond());
         timeBudget = new RuleTimeBudget(worker.loop());
-        admission = new AdmissionPolicy(worker, scheduler, router, largeEdits, budgets);
+        admission = new AdmissionPolicy(worker, router, largeEdits, budgets);
         accounting = new ActionAccounting(worker, router, lookahead, largeEdits, budgets);
         prefetcher = new RequestPrefetcher(scheduler.getLeases());
         queues = new PlayerQueues(worker, scheduler, prefetcher, admission);

@@ -17,8 +17,6 @@ final class BacklogMeter {
     private final QueueDelay queueDelay;
     private long peakWaitNanos;
     private long busyNanos;
-    private long largeBacklogNanos;
-    private boolean hasRunLargeEdit;
     private long lastSliceEndNanos;
 
     BacklogMeter(Metrics.Gauge millisGauge) {
@@ -29,33 +27,15 @@ final class BacklogMeter {
         return queueDelay.getDelayNanos();
     }
 
-    /** Returns for how long large edits have been waiting without a break. */
-    long getLargeBacklogNanos() {
-        return largeBacklogNanos;
-    }
-
     /** A player's edit leaves the run queue {@code waitNanos} after its arrival. */
     void recordWait(long waitNanos) {
         peakWaitNanos = Math.max(waitNanos, peakWaitNanos - peakWaitNanos / PEAK_DECAY_DIVISOR);
     }
 
-    void recordLargeEdit() {
-        hasRunLargeEdit = true;
-    }
-
-    /**
-     * The first two flags say which kinds of players' edits remain in the queue. A slow log also counts as a stall, but
-     * lets some large edits run, so only a stall in which none ran suspends the time of their backlog.
-     */
-    void finishSlice(boolean hasSmallEdits, boolean hasLargeEdits, boolean isStalled, long nowNanos) {
+    /** {@code hasEdits} is whether players' edits remain in the queue. */
+    void finishSlice(boolean hasEdits, boolean isStalled, long nowNanos) {
         long elapsedNanos = Math.min(nowNanos - lastSliceEndNanos, MAX_GAP_NANOS);
-        if (!hasLargeEdits) {
-            largeBacklogNanos = 0;
-        } else if (!isStalled || hasRunLargeEdit) {
-            largeBacklogNanos += elapsedNanos;
-        }
-        hasRunLargeEdit = false;
-        if (!isStalled && (hasSmallEdits || hasLargeEdits)) {
+        if (!isStalled && hasEdits) {
             busyNanos += elapsedNanos;
         } else {
             busyNanos = 0;

@@ -58,11 +58,6 @@ public final class EditScheduler implements SessionLeases.Listener {
         }
     }
 
-    /** Returns for how long large edits have been waiting for this worker's capacity without a break. */
-    public long getLargeBacklogNanos() {
-        return backlog.getLargeBacklogNanos();
-    }
-
     /** Returns this worker's {@link dev.wildhearth.runtime.QueueDelay}. */
     public long getQueueDelayNanos() {
         return backlog.getDelayNanos();

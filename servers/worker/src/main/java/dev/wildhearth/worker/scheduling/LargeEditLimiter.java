@@ -16,7 +16,12 @@ public final class LargeEditLimiter {
     /** Moving averages by action id. An action enters with its first large edit, so unknown ids never do. */
     private final Int2IntMap meanMutationCounts = new Int2IntOpenHashMap();
 
+    private final LargeEditShedder shedder = new LargeEditShedder();
     private int uncommittedMutationCount;
+
+    public LargeEditShedder getShedder() {
+        return shedder;
+    }
 
     public boolean isLargeAction(int actionId) {
         return meanMutationCounts.get(actionId) >= LARGE_MUTATION_COUNT;

@@ -72,6 +72,11 @@ public abstract class PendingEdit {
         return 0;
     }
 
+    /** Returns how long a player's edit had waited before it reached this worker. */
+    protected long getAgeOnArrivalNanos() {
+        return 0;
+    }
+
     /** Returns a value that is equal for each attempt at this stage of the edit, in any session. */
     protected abstract Object createFailureKey();
 

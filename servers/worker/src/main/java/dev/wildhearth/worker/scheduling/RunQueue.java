@@ -154,10 +154,11 @@ final class RunQueue {
         PendingEdit edit = queue.edits.remove();
         edit.isQueued = false;
         if (edit.getArrivalNanos() != 0) {
-            backlog.recordWait(startNanos - edit.getArrivalNanos());
-        }
-        if (queue.workClass == WorkClass.LARGE) {
-            backlog.recordLargeEdit();
+            long waitNanos = startNanos - edit.getArrivalNanos();
+            backlog.recordWait(waitNanos);
+            if (queue.workClass == WorkClass.LARGE) {
+                largeEdits.getShedder().recordDispatch(edit.getAgeOnArrivalNanos() + waitNanos, startNanos);
+            }
         }
         isRunning = true;
         runner.accept(edit);
@@ -186,6 +187,9 @@ final class RunQueue {
     private void finishSlice(long nowNanos) {
         boolean isStalled = listener.isStalled(nowNanos);
         boolean hasSmallEdits = hasEdits(WorkClass.PLAYER) || hasEdits(WorkClass.BULK) || hasEdits(WorkClass.RESUMED);
-        backlog.finishSlice(hasSmallEdits, hasEdits(WorkClass.LARGE), isStalled, nowNanos);
+        backlog.finishSlice(hasSmallEdits || hasEdits(WorkClass.LARGE), isStalled, nowNanos);
+        if (!hasEdits(WorkClass.LARGE)) {
+            largeEdits.getShedder().endBacklog();
+        }
     }
 }

@@ -10,7 +10,6 @@ import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,7 +62,6 @@ class OverloadTest {
     }
 
     @Test
-    @KnownBug(id = "hang-30", failure = "refusals after the outage")
     void refusesNoLargeEditThatWaitsForOutage() {
         try (TestCluster cluster = startCluster()) {
             List<PlayerClient> players = logInPlayers(cluster);

@@ -141,7 +141,8 @@ class BrokenLinkTest {
                     false,
                     false,
                     false,
-                    PlayerRequest.Pace.ORDINARY))));
+                    PlayerRequest.Pace.ORDINARY,
+                    0))));
             connection.send(EditProtocol.Requests.PING);
             cluster.runMillis(1500);
 
