@@ -28,8 +28,9 @@ or a single burst of 100 edits would be refused in an idle cluster with commits 
 | 6 spare credits; refusals end after 2.5 s; the window at most doubles; any outage excuses the whole wait | Over 10 s | Over 10 s |
 | An outage excuses only its own step; a refusing player's edits are bulk | 0.7 to 2.0 s | 3.8 s |
 | A burst is excused, and the wait may grow by 600 ms instead of 500; a third less capacity | 0.8 to 3.5 s | 5.2 s |
+| The final rule: excuses shrink, and the wait counts only up to the newest edit | 0.8 to 2.7 s | 4.0 s |
 
-The changes within a row were not measured apart on real processes.
+Other work on batching and frames entered between the rows. The changes within a row were not measured apart on real processes.
 
 ## What failed
 
@@ -38,7 +39,7 @@ The changes within a row were not measured apart on real processes.
 - **No bound on a round's gain.** A lull drains a backlog fast, and the window then admitted several seconds of work. With the bound, and without excuses for gaps below 1 s, the simulated onset fell from 2.1 to 1.7 s.
 - **Excusing the whole wait after a gap of 1 s,** or while no slow reply was recent. On a slow gateway every round trip was such a gap, so the excuse followed the wait, and a third of the edits timed out.
   The simulator did not show this. `EditCreditsTest.refusesWhenEveryRoundTripIsAsLongAsOutage` covers it.
-- **An excuse that never ends.** In the last row above, some players kept waits of 2 to 4 s for 20 s, presumably just below their excuse for one stall. It now shrinks by a quarter of the elapsed time.
+- **An excuse that never ends.** In the fifth row above, some players kept waits of 2 to 4 s for 20 s, presumably just below their excuse for one stall. It now shrinks by a quarter of the elapsed time.
 - **Classifying edits by their rate at the gateway.** That is only the player's share. In a simulated market, 24 of 28 customers stayed below 5 per second and so shared the class of ordinary players,
   who waited up to 1.1 s, while the others got half of the worker. With all refusing players in the bulk class, bystanders waited 90 ms, and the lowest share rose from 0.51 to 0.98.
   Letting bulk edits resume in their own class after a lease wait changed nothing.

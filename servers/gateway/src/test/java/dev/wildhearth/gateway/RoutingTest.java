@@ -31,9 +31,10 @@ class RoutingTest {
     void sendsFewerBatchesOnlyWhileAllWorkersInUseAreSlow(
             int replyDelayMillis, boolean usesFastWorker, int minCount, int maxCount) {
         firstWorker.replyDelay = Duration.ofMillis(replyDelayMillis);
+        TestClient administrator = fixture.logIn("3 admin");
         TestClient otherClient = fixture.logIn("2");
         fixture.runMillis(3000);
-        client.sendEdit(1, SPAWN);
+        administrator.sendEdit(1, SPAWN);
         if (usesFastWorker) {
             otherClient.sendEdit(1, SECOND_WORKER_POSITION);
         }
@@ -41,7 +42,7 @@ class RoutingTest {
 
         firstWorker.editMessageCount = 0;
         for (int sequenceNumber = 2; sequenceNumber < 42; sequenceNumber++) {
-            client.sendEdit(sequenceNumber, SPAWN);
+            administrator.sendEdit(sequenceNumber, SPAWN);
             fixture.runMillis(1);
         }
         fixture.runMillis(200);
