@@ -63,7 +63,8 @@ public class CodecBenchmark extends Microbenchmark {
                     false,
                     false,
                     false,
-                    PlayerRequest.Pace.ORDINARY));
+                    PlayerRequest.Pace.ORDINARY,
+                    0));
             replies.add(new PlayerReply.Completed(requestId, Outcome.SAVED, 5_000_000, random.nextInt(500), 0));
             var token = new FencingToken(random.nextLong(1_000_000));
             var cause = new ResourceDelta.Cause(playerId, sequenceNumber, 1, 2);
