@@ -195,14 +195,18 @@ export class EditWindow {
       this.pendingEdits.splice(index, 1)[0]?.resolve({ status, reason, sequenceNumber, payload });
   }
 
-  /** Adopts a credit, after giving up the edits that have waited too long for it. */
+  /** Adopts a credit, and gives up the edits that have waited too long, except those that it can carry. */
   applyCredit({ maxSequenceNumber, maxWaitMillis }: EditCredit): void {
-    if (maxWaitMillis > 0 && this.isCreditUsed()) {
+    if (maxWaitMillis > 0 && maxSequenceNumber !== 0n && this.isCreditUsed()) {
       const minSubmitMillis = Date.now() - maxWaitMillis;
-      const isRefused = (edit: PendingEdit) => edit.sequenceNumber === undefined && edit.submitMillis < minSubmitMillis;
+      const queuedEdits = this.pendingEdits.filter((edit) => edit.sequenceNumber === undefined);
+      const excessCount = queuedEdits.length - Number(maxSequenceNumber - this.lastSequenceNumber);
+      const refusedEdits = new Set(
+        queuedEdits.filter((edit, index) => index < excessCount && edit.submitMillis < minSubmitMillis),
+      );
       const reason = `the cluster is overloaded: max_wait_millis=${maxWaitMillis}`;
-      for (const { resolve } of this.pendingEdits.filter(isRefused)) resolve({ status: "expired", reason });
-      this.pendingEdits = this.pendingEdits.filter((edit) => !isRefused(edit));
+      for (const { resolve } of refusedEdits) resolve({ status: "expired", reason });
+      this.pendingEdits = this.pendingEdits.filter((edit) => !refusedEdits.has(edit));
     }
     this.creditSequenceNumber = maxSequenceNumber;
   }

@@ -35,6 +35,15 @@ test("refuses only the edits that waited too long for a credit, and leaves no ga
   assert.deepEqual(await laterStatuses, ["saved", "saved"]);
 });
 
+test("keeps the newest old edit that the credit can carry", async (context) => {
+  const { gateway, statuses } = await useUpCredit(context);
+
+  saveEdit(gateway, 2n, 3n, 300);
+  saveEdit(gateway, 3n, 4n, 300);
+
+  assert.deepEqual(await statuses, ["saved", "expired", "saved"]);
+});
+
 test("reports the backlog behind an edit", async (context) => {
   const { gateway } = await useUpCredit(context);
   void gateway.submitEdits(1);

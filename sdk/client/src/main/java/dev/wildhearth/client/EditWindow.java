@@ -191,14 +191,16 @@ final class EditWindow {
         }
     }
 
-    /** Adopts {@code credit}, after giving up the edits that have waited too long for it. */
+    /** Adopts {@code credit}, and gives up the edits that have waited too long, except those that it can carry. */
     void applyCredit(EditCredit credit, long nowNanos) {
         boolean isRefusing = credit.getMaxWaitMillis() != 0 && nextSequenceNumber > creditSequenceNumber;
         creditSequenceNumber = credit.getMaxSequenceNumber() == 0 ? Long.MAX_VALUE : credit.getMaxSequenceNumber();
         if (isRefusing) {
             long maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(credit.getMaxWaitMillis()));
             var result = new EditResult(Status.EXPIRED, 0, OVERLOAD_REASON + credit.getMaxWaitMillis(), 0);
-            dropQueuedEdits(pending -> nowNanos - pending.submitNanos > maxWaitNanos)
+            long unusedCreditCount = creditSequenceNumber - nextSequenceNumber + 1;
+            dropQueuedEdits(pending ->
+                            queuedEdits.size() > unusedCreditCount && nowNanos - pending.submitNanos > maxWaitNanos)
                     .forEach(pending -> reportResult(pending, result));
         }
     }

@@ -51,6 +51,14 @@ class EditCreditTest {
     }
 
     @Test
+    void keepsNewestOldEditThatCreditCanCarry() {
+        saveEdit(2, 3, 300);
+
+        assertThat(results).map(EditResult::status).containsExactly(Status.SAVED, Status.EXPIRED);
+        assertThat(connection.takeSequenceNumbers()).containsExactly(3L);
+    }
+
+    @Test
     void reportsBacklogAndRepeatsItInResends() {
         submitEdits(1);
         saveEdit(2, 3, 0);
