@@ -83,7 +83,7 @@ final class ResourceLoad {
         return loads.subList(0, loadCount);
     }
 
-    /** Makes one database call for each table. */
+    /** Reads one table after another. */
     private static void runSlice(List<ResourceLoad> loads, RowReader rows, ChunkGenerator generator)
             throws IOException {
         readTable(rows, Table.STATE, loads, load -> load.needsState, (load, value) -> load.state = value);

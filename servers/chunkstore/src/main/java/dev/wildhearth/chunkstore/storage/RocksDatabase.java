@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.bouncycastle.asn1.x509.Extension;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -65,25 +65,16 @@ final class RocksDatabase implements AutoCloseable {
 
     List<byte[]> readValues(@Nullable Snapshot snapshot, Table table, int[] partitions, long[] keys)
             throws RocksDBException {
-        if (keys.length == 0) {
-            return List.of();
-        }
-        var encodedKeys = new ArrayList<byte[]>(keys.length);
-        for (int index = 0; index < keys.length; index++) {
-            encodedKeys.add(encodeKey(table, partitions[index], keys[index]));
-        }
+        // multiGetAsList is no faster, and returns null both for an absent row and for a failed read.
+        var values = new ArrayList<byte[]>(keys.length);
         try (var readOptions = new ReadOptions().setSnapshot(snapshot)) {
-            var values = new ArrayList<>(database.multiGetAsList(
-                    readOptions, Collections.nCopies(keys.length, getFamily(table)), encodedKeys));
             for (int index = 0; index < keys.length; index++) {
-                if (values.get(index) == null) {
-                    // multiGetAsList also returns null for a failed read. get tells the two apart by throwing.
-                    byte[] value = database.get(getFamily(table), readOptions, encodedKeys.get(index));
-                    values.set(index, value == null ? ABSENT : value);
-                }
+                byte[] key = encodeKey(table, partitions[index], keys[index]);
+                byte[] value = database.get(getFamily(table), readOptions, key);
+                values.add(value == null ? ABSENT : value);
             }
-            return values;
         }
+        return values;
     }
 
     byte[] readValue(int family, byte[] key) throws RocksDBException {
