@@ -167,12 +167,8 @@ final class ResourceLoad {
         if (readsCustomData()) {
             addCustomData(target);
         }
-        appendedChanges = changes.length > 0
-                ? new AppendedChanges(state.length, customData.length)
-                : AppendedChanges.createIfLarge(target, state.length, customData.length);
-        if (appendedChanges != null) {
-            appendedChanges.applyRow(target, appendedDeltas, changes.length);
-        }
+        appendedChanges = new AppendedChanges(state.length, customData.length);
+        appendedChanges.applyRow(target, appendedDeltas, changes.length);
     }
 
     /** Requires that {@code target} does not meet {@link #customDataDemand}. */
