@@ -104,7 +104,6 @@ final class Checkpoint {
             resourceRows.add(new RowChange.Append(
                     Table.CHANGES, partition.index, entry.getId().value(), deltas.get()));
             encodedBytes += deltas.get().length;
-            entry.encodeIfSmall(null);
         } else {
             rewriteBaseRows(entry);
         }
@@ -135,7 +134,7 @@ final class Checkpoint {
         if (previous != null && previous.hasStoredRow()) {
             addRow(Table.CHANGES, entry, new byte[0]);
         }
-        entry.appendedChanges = new AppendedChanges(state.length, customDataBytes);
+        entry.appendedChanges = AppendedChanges.createIfLarge(resource, state.length, customDataBytes);
         entry.encodeIfSmall(state);
     }
 

@@ -167,8 +167,12 @@ final class ResourceLoad {
         if (readsCustomData()) {
             addCustomData(target);
         }
-        appendedChanges = new AppendedChanges(state.length, customData.length);
-        appendedChanges.applyRow(target, appendedDeltas, changes.length);
+        appendedChanges = changes.length > 0
+                ? new AppendedChanges(state.length, customData.length)
+                : AppendedChanges.createIfLarge(target, state.length, customData.length);
+        if (appendedChanges != null) {
+            appendedChanges.applyRow(target, appendedDeltas, changes.length);
+        }
     }
 
     /** Requires that {@code target} does not meet {@link #customDataDemand}. */

@@ -35,7 +35,7 @@ public final class CacheEntry extends EncodedState {
     /** Whether another load of the terrain would run the generator, instead of reading a row. */
     public boolean isTerrainComputed;
 
-    /** Is set once the resource is loaded, if it has a state row. */
+    /** Is set once the resource is loaded, unless its rows are known to be so small that each flush rewrites them. */
     public @Nullable AppendedChanges appendedChanges;
 
     /** The parts that changed since they were last encoded for a checkpoint. */

@@ -72,7 +72,7 @@ abstract class EncodedState {
 
     /** Stores {@code resource}, for which {@link ResourceImage#encodeState} has returned {@code state}. */
     final void encodeResource(Resource resource, byte[] state) {
-        // As many mutations will probably follow this encoding as the last.
+        // The next flush interval will probably bring as many mutations as the last.
         int spareBytes = Math.clamp((endOffset - mutationOffset) * 5L / 4, MIN_SPARE_BYTES, MAX_MUTATION_BYTES);
         hasCustomData = resource.hasCustomData();
         customDataBytes = resource.getCustomDataBytes();

@@ -15,17 +15,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deltas of a stored resource since its base rows, {@link Table#STATE} and {@link Table#CUSTOM_DATA}, were written.
+ * The deltas of a large resource since its base rows, {@link Table#STATE} and {@link Table#CUSTOM_DATA}, were written.
  * A flush appends them to its row of {@link Table#CHANGES}. Once that row would exceed half of the base rows that it
  * affects, those are rewritten instead, so a write costs about three times its deltas at any size of the resource.
- * A small resource's row may grow further, because a rewrite costs several times the CPU time of an append.
  */
 public final class AppendedChanges {
-    /** The row may have this size whatever that of the base rows, unless it changes custom data. */
-    private static final int MAX_SMALL_ROW_BYTES = 2 << 10;
-
-    /** It may then be this many times as large as one flush's deltas, which bounds the pieces that a read merges. */
-    private static final int MAX_SMALL_APPEND_COUNT = 8;
+    /** Smaller base rows are always rewritten. */
+    private static final int MIN_BASE_BYTES = 512;
 
     private final int stateBytes;
 
@@ -34,9 +30,6 @@ public final class AppendedChanges {
 
     /** The size of the stored and the unflushed deltas. */
     private long byteCount;
-
-    /** Half of the base rows that the deltas affect. */
-    private int maxBytes;
 
     private boolean hasStoredRow;
     private boolean changesCustomData;
@@ -47,6 +40,13 @@ public final class AppendedChanges {
     public AppendedChanges(int stateBytes, int customDataBytes) {
         this.stateBytes = stateBytes;
         this.customDataBytes = customDataBytes;
+    }
+
+    /** Returns null if the base rows of {@code resource} are small, which is unknown while its custom data is omitted. */
+    public static @Nullable AppendedChanges createIfLarge(Resource resource, int stateBytes, int customDataBytes) {
+        return stateBytes + customDataBytes >= MIN_BASE_BYTES || !resource.hasCustomData()
+                ? new AppendedChanges(stateBytes, customDataBytes)
+                : null;
     }
 
     /** Returns the resource that {@code base} and its {@code row} of changes describe. */
@@ -81,8 +81,8 @@ public final class AppendedChanges {
             boolean setsCustomData,
             int newCustomDataBytes) {
         changesCustomData |= setsCustomData;
-        maxBytes = (stateBytes + (changesCustomData ? Math.min(customDataBytes, newCustomDataBytes) : 0)) / 2;
-        if (isRewriteDue || byteCount + length > Math.max(maxBytes, changesCustomData ? 0 : MAX_SMALL_ROW_BYTES)) {
+        int baseBytes = stateBytes + (changesCustomData ? Math.min(customDataBytes, newCustomDataBytes) : 0);
+        if (isRewriteDue || baseBytes < MIN_BASE_BYTES || 2 * (byteCount + length) > baseBytes) {
             isRewriteDue = true;
             unflushedDeltas = null;
         } else {
@@ -95,9 +95,7 @@ public final class AppendedChanges {
 
     /** Removes the deltas to append, or returns nothing if the base rows must be rewritten. */
     public Optional<byte[]> drainDeltas() {
-        Optional<byte[]> deltas = Optional.ofNullable(unflushedDeltas)
-                .filter(writer -> byteCount <= Math.max(maxBytes, (long) MAX_SMALL_APPEND_COUNT * writer.size()))
-                .map(ByteWriter::toByteArray);
+        Optional<byte[]> deltas = Optional.ofNullable(unflushedDeltas).map(ByteWriter::toByteArray);
         unflushedDeltas = null;
         hasStoredRow |= deltas.isPresent();
         return deltas;
