@@ -50,6 +50,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Chunk store](design/chunk-store.md)
 - [The audit trail as the long log](design/audit-trail.md)
 - [The cost of a small write (E8), and write stalls (E10)](design/write-cost.md)
+- [Keeping a store's resources encoded](design/encoded-cache.md)
 - [Bulk loads, and what the benchmarks could not show](design/bulk-load.md)
 - [A cold world in little memory](design/cold-world.md)
 - [Rebuilds and catch-up](design/rebuilds.md)
