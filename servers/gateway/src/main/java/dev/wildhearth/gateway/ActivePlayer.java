@@ -302,7 +302,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
         // A stamp of 0 would mean none, and leave the edits without a deadline.
         Runnable sendStamp = () -> sender.startDelayedReply()
                 .setStampUnixMillis(
-                        Math.max(1, services.router().getDeadlineClock().getMillis()));
+                        Math.max(1, services.router().getDeadlineClock().getStampMillis()));
         sendStamp.run();
         return services.loop().scheduleRepeating(STAMP_INTERVAL, sendStamp);
     }

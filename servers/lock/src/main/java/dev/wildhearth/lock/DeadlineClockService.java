@@ -18,7 +18,7 @@ final class DeadlineClockService {
         clock = new DeadlineClock(context.node().loop());
     }
 
-    /** Handles a worker's reading, which is 0 if its clock is not set. */
+    /** Handles a reading, or 0, of a worker whose session is open. Any other worker may have missed a start of the clock. */
     void adoptWorkerTime(long readingMillis) {
         clock.advanceTo(readingMillis);
     }

@@ -166,7 +166,6 @@ final class SessionService implements LockState.Observer {
                     } else {
                         worldClock.startClock(open.wallClockMillis());
                     }
-                    deadlineClock.adoptWorkerTime(open.deadlineClockMillis());
                     open.formerProcessIds()
                             .forEach(formerId -> context.proposeCommand(
                                     new LockCommand.CloseSession(connection.getPeer(), formerId)));
@@ -182,7 +181,6 @@ final class SessionService implements LockState.Observer {
                 }
                 case SessionProtocol.Renew renew -> {
                     worldClock.adoptWorkerTime(renew.worldNanos());
-                    deadlineClock.adoptWorkerTime(renew.deadlineClockMillis());
                     renewSession(renew);
                 }
                 case SessionProtocol.RestoreWitness restore ->
@@ -210,6 +208,7 @@ final class SessionService implements LockState.Observer {
                 context.replica().confirmLeadership(() -> connection.send(new SessionProtocol.Ended(sessionId)));
                 return;
             }
+            deadlineClock.adoptWorkerTime(renew.deadlineClockMillis());
             if (renew.isDraining() && !session.placement.isDraining()) {
                 context.proposeCommand(new LockCommand.DrainSession(sessionId));
             }

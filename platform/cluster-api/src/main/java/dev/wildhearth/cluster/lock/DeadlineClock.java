@@ -10,8 +10,11 @@ import java.util.concurrent.TimeUnit;
  * skips past all pending deadlines.
  */
 public final class DeadlineClock {
-    /** The most that keeps the start below 2^63 for every session id. SDKs limit an edit's maximum age to it. */
-    private static final Duration SKIP_PER_SESSION = Duration.ofHours(4);
+    /** How far a worker's stamps, and again a gateway's, advance without a reading, as while the lock service is down. */
+    private static final Duration MAX_EXTRAPOLATION = Duration.ofMinutes(10);
+
+    /** Exceeds twice {@link #MAX_EXTRAPOLATION} plus the 4 hours to which SDKs limit an edit's maximum age. */
+    private static final Duration SKIP_PER_SESSION = Duration.ofMinutes(270);
 
     private final EventLoop loop;
 
@@ -20,6 +23,9 @@ public final class DeadlineClock {
 
     /** The monotonic time of that adoption. */
     private long baseNanos;
+
+    /** The latest reading that was received, whether or not it was adopted. */
+    private long maxReadingMillis;
 
     public DeadlineClock(EventLoop loop) {
         this.loop = loop;
@@ -39,8 +45,20 @@ public final class DeadlineClock {
         return isSet() ? baseMillis + TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicNanos() - baseNanos) : 0;
     }
 
+    /** Returns the time from which clients may compute deadlines, which the clock's next start must exceed. */
+    public long getStampMillis() {
+        return Math.min(getMillis(), maxReadingMillis + MAX_EXTRAPOLATION.toMillis());
+    }
+
+    /** Replaces the time with {@code readingMillis}, which is 0 to unset the clock. */
+    public void resetTo(long readingMillis) {
+        maxReadingMillis = readingMillis;
+        setMillis(readingMillis);
+    }
+
     /** Adopts {@code readingMillis}, a past reading of another clock, if it is later than this one's. */
     public void advanceTo(long readingMillis) {
+        maxReadingMillis = Math.max(maxReadingMillis, readingMillis);
         if (readingMillis > getMillis()) {
             setMillis(readingMillis);
         }

@@ -230,7 +230,6 @@ public final class LockClient implements LockSession {
                     isDraining,
                     unreachablePartitionCount,
                     worldClock.isSet() ? worldClock.getNanos() : 0,
-                    deadlineClock.getMillis(),
                     context.loop().getWallClockMillis()));
         }
     }
@@ -288,7 +287,8 @@ public final class LockClient implements LockSession {
         }
         lastSessionId = opened.sessionId().value();
         worldClock.advanceTo(opened.worldNanos());
-        deadlineClock.advanceTo(opened.deadlineClockMillis());
+        // The clock may have been started anew while this worker had no session.
+        deadlineClock.resetTo(opened.deadlineClockMillis());
         isFirstSession = false;
         formerProcessIds.clear();
         isSuperseded = false;

@@ -24,7 +24,6 @@ public final class SessionProtocol {
      *
      * @param formerProcessIds earlier ids of the same process, whose sessions end first
      * @param worldNanos the worker's {@link WorldClock}, or 0 if it is not set
-     * @param deadlineClockMillis the worker's {@link DeadlineClock}, or 0 if it is not set
      * @param wallClockMillis used only to start a clock that neither the worker nor the leader has
      */
     @Tag(1)
@@ -35,7 +34,6 @@ public final class SessionProtocol {
             boolean isDraining,
             int unreachablePartitionCount,
             long worldNanos,
-            long deadlineClockMillis,
             long wallClockMillis)
             implements Request {}
 

@@ -48,7 +48,7 @@ public final class GatewayConnection {
         connection.send(
                 answer.equals(EditProtocol.Replies.STALLED)
                         ? answer
-                        : answer.withDeadlineClock(deadlineClock.getMillis()));
+                        : answer.withDeadlineClock(deadlineClock.getStampMillis()));
     }
 
     public boolean pollPartialMessage() {
@@ -71,7 +71,7 @@ public final class GatewayConnection {
 
     private void flushReplies() {
         connection.send(new EditProtocol.Replies(
-                replies, false, WorkerTrace.toMicros(queueDelayNanos.getAsLong()), deadlineClock.getMillis()));
+                replies, false, WorkerTrace.toMicros(queueDelayNanos.getAsLong()), deadlineClock.getStampMillis()));
         replies = new ArrayList<>();
     }
 }

@@ -13,6 +13,7 @@ import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,49 @@ class EditAgeTest {
         stall.reversal().run();
 
         assertThat(cluster.waitForResult(result).status()).isEqualTo(EditResult.Status.SAVED);
+    }
+
+    @Test
+    void workerThatMissedRestartOfClockDoesNotSetItBack() {
+        PlayerClient client = logIn(Duration.ofSeconds(30));
+        List<NodeId> workerIds = cluster.servers.getNodeIds(Role.WORKER);
+        List<ClusterNode> restartedNodes = Stream.concat(
+                        cluster.servers.getNodes(Role.LOCK).stream(),
+                        cluster.servers.getNodes(Role.WORKER).stream().skip(1))
+                .toList();
+        Fault isolation = cluster.links.blockOneWay(workerIds.subList(0, 1), cluster.servers.getNodeIds(Role.LOCK));
+        restartedNodes.forEach(ClusterNode::losePower);
+        restartedNodes.forEach(ClusterNode::ensureRunning);
+        cluster.runMillis(20_000);
+        cluster.saveEdit(client, Town.changeAllChunks());
+
+        restartedNodes.forEach(ClusterNode::losePower);
+        var result = client.getSdk().submitAsync(Town.changeAllChunks());
+        cluster.runMillis(40_000);
+        isolation.reversal().run();
+        cluster.servers.getNodes(Role.LOCK).forEach(ClusterNode::ensureRunning);
+        cluster.runMillis(5000);
+        restartedNodes.forEach(ClusterNode::ensureRunning);
+
+        assertThat(cluster.waitForResult(result).status()).isEqualTo(EditResult.Status.EXPIRED);
+    }
+
+    /** Stamps advance while the lock service records no time. One new session makes the next start as early as it can be. */
+    @Test
+    void editFromOutageOfLockServiceExpiresIfWorkersRestart() {
+        cluster.restartAfterPowerLoss();
+        PlayerClient client = logIn(Duration.ofHours(4));
+        cluster.servers.getNodes(Role.LOCK).forEach(ClusterNode::losePower);
+        cluster.runMillis(30_000);
+        cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::losePower);
+        var result = client.getSdk().submitAsync(Town.changeAllChunks());
+        cluster.servers.getNodes(Role.LOCK).forEach(ClusterNode::ensureRunning);
+        cluster.runMillis(5000);
+        cluster.getWorker(0).ensureRunning();
+        EditResult.Status status = cluster.waitForResult(result).status();
+        cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
+
+        assertThat(status).isEqualTo(EditResult.Status.EXPIRED);
     }
 
     private void assertOnlyLateEditExpires(PlayerClient client) {
