@@ -26,6 +26,12 @@ public record ClusterVersions(List<NodeStatus> statuses) {
         return findActiveVersion().stream().anyMatch(version -> !Release.CURRENT.supportsVersion(version));
     }
 
+    /** Returns the nodes whose release is too old for the cluster version. They cannot serve until they are upgraded. */
+    public List<NodeId> listRefusedNodes() {
+        int activeVersion = findActiveVersion().orElse(0);
+        return listNodes(status -> status.release().maxClusterVersion() < activeVersion);
+    }
+
     /** Names the next step of an unfinished upgrade, unless that is to upgrade further nodes. */
     public Optional<String> describePendingStep() {
         int activeVersion = findActiveVersion().orElse(Integer.MAX_VALUE);

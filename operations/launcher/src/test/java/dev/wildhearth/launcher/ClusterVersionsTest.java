@@ -45,7 +45,22 @@ class ClusterVersionsTest {
         assertThatThrownBy(() -> versions.requireCompatibleRelease(OLD)).hasMessageContaining("stop all nodes");
     }
 
+    @Test
+    void listsOldNodesAsRefusedOnlyAfterActivation() {
+        NodeStatus oldNode = createStatus(0, OLD, VERSION);
+
+        assertThat(new ClusterVersions(List.of(oldNode, createStatus(1, NEW, VERSION + 1))).listRefusedNodes())
+                .isEmpty();
+        assertThat(new ClusterVersions(List.of(oldNode, createStatus(1, NEW, VERSION + 1, VERSION + 1)))
+                        .listRefusedNodes())
+                .containsExactly(oldNode.id());
+    }
+
     private static NodeStatus createStatus(int index, Release release, int preparedVersion) {
+        return createStatus(index, release, preparedVersion, VERSION);
+    }
+
+    private static NodeStatus createStatus(int index, Release release, int preparedVersion, int activeVersion) {
         return new NodeStatus(
                 new NodeId(Role.LOCK, index),
                 OptionalLong.empty(),
@@ -59,6 +74,6 @@ class ClusterVersionsTest {
                 0,
                 List.of(),
                 Degradation.NONE,
-                Optional.of(new VersionStatus(release, "lib", preparedVersion, VERSION)));
+                Optional.of(new VersionStatus(release, "lib", preparedVersion, activeVersion)));
     }
 }

@@ -54,6 +54,10 @@ final class UpgradeCommand implements Runnable {
             PluginCheck.requireLoadableDeployments(
                     cluster.getDirectory(),
                     nodeIds.stream().filter(id -> id.role() == Role.WORKER).toList());
+            // Refused nodes serve nobody, and two of one role would wait for each other's turn.
+            cluster.stopNodes(fetchVersions(cluster).listRefusedNodes().stream()
+                    .filter(nodeIds::contains)
+                    .toList());
             // An interrupted command may have left a node stopped. Starting it needs no turn.
             cluster.startNodes(nodeIds);
             cluster.waitUntilStarted(nodeIds, timeout);
@@ -64,10 +68,12 @@ final class UpgradeCommand implements Runnable {
             }
             restartConsole(new ConsoleProcess(cluster.getDirectory()));
             output.printf("%d nodes run release %s.%n", nodeIds.size(), Release.CURRENT.name());
-            new ClusterVersions(cluster.fetchStatuses(cluster.getConfig().getAllNodes()))
-                    .describePendingStep()
-                    .ifPresent(step -> output.println("Next: " + step));
+            fetchVersions(cluster).describePendingStep().ifPresent(step -> output.println("Next: " + step));
         }
+    }
+
+    private static ClusterVersions fetchVersions(Cluster cluster) {
+        return new ClusterVersions(cluster.fetchStatuses(cluster.getConfig().getAllNodes()));
     }
 
     private void moveNode(RollingRestart restart, NodeId nodeId) {
