@@ -76,6 +76,19 @@ leaves with the batch, or after 5 ms. Only its time changes: the log already had
 At first the gateway's interval was a fixed 1 ms. Two cases of `CpuOverloadTest` then missed their limits by under 1%, because saturated nodes got more and
 smaller messages. It now follows the fastest worker's round trip.
 
+The final code, with one change at a time, alternated at a quarter of the load on five cores, with 0.17 cores of steal time. Cells have p50 and p90 in ms.
+Stalls of the shared disk set the p99, which was 19 to 27 without a lease wait, and 20 to 54 with one. Cores vary by about 0.1.
+
+| Variant | No lease wait | Lease wait | Cores |
+|---|---|---|--:|
+| Defaults | 9.2, 12 | 10.5, 14 | 3.12 |
+| No short time slices | 9.7, 15 | 10.9, 17 | 3.03 |
+| Feeds every 2 ms and commit notices every 3, as before | 9.1, 12 | 10.4, 14 | 3.20 |
+| Raft rounds every 3 ms (lock) and 2.5 ms (log) | 9.8, 13 | 11.9, 16 | 2.87 |
+| `worker.batch_interval: 5ms` | 9.8, 13 | 9.9, 14 | 2.93 |
+
+So the last two settings each trade about 0.5 ms for 7% of the cores, and suit a cluster that is short of processors.
+
 `HandoverBenchmark` simulates 60 workers with one-way delays of 0.7 to 1.3 ms, and immediate acceptances. These are p50 and p99 in ms, for seed 1:
 
 | Version, gateways per worker | Acceptance | Trader's block edit | Other block edit | Messages per edit |
