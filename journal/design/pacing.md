@@ -100,6 +100,16 @@ So the last two settings each trade about 0.5 ms for 7% of the cores, and suit a
 
 So the main gateway was worth 1 ms to ordinary edits on a large cluster, and the rule sends 2% more messages. It was not timed on separate machines.
 
+## The result at full size
+
+**The goal is missed.** A quarter of the load on five cores passed with a worst p99 of 24.5 ms. But one run of `standard.yaml`, at 7be9a1db with the stores'
+encoded cache, **failed**: a median of 15.5 ms, a worst p99 of 75, a visibility p99 of up to 148, and 13.4 cores. All invariants held. It had 0.12 to 0.27 cores
+of steal time, and no earlier version ran beside it, so it does not show which change, if any, is the cause.
+
+The tail was again in the gateways' links. The last 30 of the 60 measured seconds had a p99 of 42 ms without a lease wait and 49 with one, while compilers still used
+0.4 cores. Gateways paused for up to 43 ms, against 12 in the first run. Short time slices or the operations thread's priority could lengthen a pause; neither was
+tested for that. `dense.yaml` was not run.
+
 ## The cost of a message
 
 The number of messages between nodes did not fall: longer feed intervals and later transfers save about what earlier batches add. A batch needs
