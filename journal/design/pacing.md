@@ -107,8 +107,8 @@ encoded cache, **failed**: a median of 15.5 ms, a worst p99 of 75, a visibility 
 of steal time, and no earlier version ran beside it, so it does not show which change, if any, is the cause.
 
 The tail was again in the gateways' links. The last 30 of the 60 measured seconds had a p99 of 42 ms without a lease wait and 49 with one, while compilers still used
-0.4 cores. Gateways paused for up to 43 ms, against 12 in the first run. Short time slices or the operations thread's priority could lengthen a pause; neither was
-tested for that. `dense.yaml` was not run.
+0.4 cores. Gateways paused for up to 43 ms, against 12 in the first run. Short time slices or the operations thread's priority could lengthen a pause, but at a quarter
+of the load the longest was 4.5 ms with both. `dense.yaml` was not run.
 
 ## The cost of a message
 
