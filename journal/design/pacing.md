@@ -39,7 +39,7 @@ coordinator, which is not confined to the bots' processors, parsed all answers.
 
 | Change | Own effect |
 |---|---|
-| The operations port's thread has background priority, and is not pinned | `probe` and `commit_log` rise less in that period, to 1.6 and 2.6 ms instead of 4.0 and 4.1; separate runs. The gateway's links still rise as much. |
+| The operations port's thread has background priority, and is not pinned | `probe` and `commit_log` rise less in that period, to 1.6 and 2.6 ms instead of 4.0 and 4.1; separate runs. The gateway's links still rise as much. Removed again, because it also delays status requests on a saturated machine; 5890a17c has it. The later runs of this page include it. |
 | `bench` spreads its scrapes over 0.35 s, as Prometheus does over its interval | Alternated on five cores: the period's p50 and p90 fall from 14 and 30 ms to 9 and 12, like any other. The p99 without a lease wait falls from 26 to 20. With one, it was 28 and 31. |
 | The gateway's checks of timeouts (5 ms a second for 3,000 players) and its review of regions take 500 and 50 ms, instead of sharing 20 ms with two other scans | Not isolated |
 

@@ -141,7 +141,7 @@ public final class NodeRuntime implements Closeable {
         NodeConfig node = topology.getConfig().getNode(context.nodeId());
         loop.execute(() -> VersionService.startListening(network));
         network.bindPort(node.resolveBindAddress(node.getPort()));
-        operationsLoop = NettyEventLoop.createBackgroundLoop("operations", failureHandler);
+        operationsLoop = new NettyEventLoop("operations", failureHandler);
         var reporter = new StatusReporter(context, server, fileMonitor, directory.getRestartLockFile(node.id()));
         loop.execute(() -> reporter.startPublishingMetrics(loop));
         new OperationsServer(metrics, () -> reporter.fetchReport(loop))

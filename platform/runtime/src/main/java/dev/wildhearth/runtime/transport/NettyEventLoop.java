@@ -22,7 +22,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An event loop on the thread that also performs the node's socket I/O, so a message crosses no thread. */
@@ -48,31 +47,16 @@ public final class NettyEventLoop implements EventLoop, Closeable {
 
     /** While the loop is busy, its input waits for a timer or a task, or at most {@code readInterval}. */
     public NettyEventLoop(String threadName, Duration readInterval, Consumer<Throwable> failureHandler) {
-        this(group -> group.createThreadFactory(threadName), readInterval, failureHandler);
-    }
-
-    private NettyEventLoop(
-            Function<AffinityGroup, ThreadFactory> createThreadFactory,
-            Duration readInterval,
-            Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         nettyLoop = new SingleThreadIoEventLoop(
                 null,
-                createThreadFactory.apply(affinityGroup),
+                affinityGroup.createThreadFactory(threadName),
                 readInterval.isZero()
                         ? NativeTransport.createIoHandlerFactory()
                         : PacedIoHandler.createFactory(readInterval),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM.toMillis());
-    }
-
-    /** Creates a loop for work that no edit waits for. It is never pinned, and other loops preempt it. */
-    public static NettyEventLoop createBackgroundLoop(String threadName, Consumer<Throwable> failureHandler) {
-        return new NettyEventLoop(
-                _ -> BackgroundThreads.lowerPriority(NodeThreads.createFactory(threadName)),
-                Duration.ZERO,
-                failureHandler);
     }
 
     public io.netty.channel.EventLoop getNettyLoop() {
