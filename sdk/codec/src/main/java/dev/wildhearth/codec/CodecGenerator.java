@@ -1,8 +1,9 @@
 package dev.wildhearth.codec;
 
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
-import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_CallSite;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -11,10 +12,16 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.DynamicConstantDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,6 +43,8 @@ final class CodecGenerator {
     private static final ClassDesc CODEC = describeClass(Codec.class);
     private static final MethodTypeDesc WRITE_TYPE = MethodTypeDesc.of(CD_void, WRITER, CD_Object);
     private static final MethodTypeDesc READ_TYPE = MethodTypeDesc.of(CD_Object, READER);
+    private static final DirectMethodHandleDesc LINK_HANDLE =
+            ConstantDescs.ofCallsiteBootstrap(describeClass(CodecGenerator.class), "linkHandle", CD_CallSite, CD_int);
 
     private final List<Object> constants = new ArrayList<>();
 
@@ -76,14 +85,22 @@ final class CodecGenerator {
         constants.add(value);
     }
 
-    /** Calls {@code handle} with the arguments that {@code loadArguments} pushes. */
+    /**
+     * Calls {@code handle} with the arguments that {@code loadArguments} pushes. It avoids {@code invokeExact}, which fails
+     * if the JVM has two instances of one method type; see journal/bugs/hang-33.md.
+     */
     void invokeHandle(CodeBuilder code, MethodHandle handle, Runnable loadArguments) {
-        loadConstant(code, handle, CD_MethodHandle);
+        int constantIndex = constants.size();
+        constants.add(handle);
         loadArguments.run();
-        code.invokevirtual(
-                CD_MethodHandle,
-                "invokeExact",
-                handle.type().describeConstable().orElseThrow());
+        code.invokedynamic(DynamicCallSiteDesc.of(
+                LINK_HANDLE, "invoke", handle.type().describeConstable().orElseThrow(), constantIndex));
+    }
+
+    /** The bootstrap method of the call sites of {@link #invokeHandle}. */
+    static CallSite linkHandle(MethodHandles.Lookup lookup, String name, MethodType type, int constantIndex)
+            throws IllegalAccessException {
+        return new ConstantCallSite(MethodHandles.classDataAt(lookup, DEFAULT_NAME, MethodHandle.class, constantIndex));
     }
 
     /** Encodes the value that {@code loadValue} pushes. */

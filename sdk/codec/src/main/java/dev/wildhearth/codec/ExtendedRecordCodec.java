@@ -87,7 +87,7 @@ record ExtendedRecordCodec(
 
     private int countAddedComponents(Object value) {
         try {
-            return (int) countHandle.invokeExact(value);
+            return (int) countHandle.invoke(value);
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {

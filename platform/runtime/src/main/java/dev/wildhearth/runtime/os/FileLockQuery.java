@@ -48,15 +48,15 @@ public final class FileLockQuery {
      */
     public static OptionalLong findHolderPid(Path file, long offset) {
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY_CLOEXEC);
+            int descriptor = (int) OPEN.invoke(arena.allocateFrom(file.toString()), O_RDONLY_CLOEXEC);
             if (descriptor < 0) {
                 return OptionalLong.empty();
             }
             MemorySegment lock = arena.allocate(FLOCK);
             lock.set(ValueLayout.JAVA_LONG, getOffset("l_start"), offset);
             lock.set(ValueLayout.JAVA_LONG, getOffset("l_len"), 1);
-            int result = (int) FCNTL.invokeExact(descriptor, F_GETLK, lock);
-            int _ = (int) CLOSE.invokeExact(descriptor);
+            int result = (int) FCNTL.invoke(descriptor, F_GETLK, lock);
+            int _ = (int) CLOSE.invoke(descriptor);
             int pid = lock.get(ValueLayout.JAVA_INT, getOffset("l_pid"));
             boolean isHeld = result == 0 && lock.get(ValueLayout.JAVA_SHORT, getOffset("l_type")) != F_UNLCK;
             return isHeld && pid > 0 ? OptionalLong.of(pid) : OptionalLong.empty();

@@ -89,7 +89,7 @@ final class LinuxScheduler {
     private static BitSet callWithMask(MethodHandle function, int threadId, BitSet cpus) throws IOException {
         try (var arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), MASK_WORD_COUNT));
-            if ((int) function.invokeExact(threadId, mask.byteSize(), mask) == 0) {
+            if ((int) function.invoke(threadId, mask.byteSize(), mask) == 0) {
                 return BitSet.valueOf(mask.toArray(JAVA_LONG));
             }
         } catch (Throwable e) {

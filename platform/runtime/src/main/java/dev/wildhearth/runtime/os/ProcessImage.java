@@ -97,13 +97,13 @@ public final class ProcessImage {
     }
 
     private boolean tryCloseRangeOnExec(long lastDescriptor) throws Throwable {
-        return (long) systemCall.invokeExact(
+        return (long) systemCall.invoke(
                         SYS_CLOSE_RANGE, (long) STANDARD_STREAM_COUNT, lastDescriptor, CLOSE_RANGE_CLOEXEC)
                 == 0;
     }
 
     private void executeProgram(long pathAddress) throws Throwable {
-        var _ = (int) execv.invokeExact(pathAddress, argumentsAddress);
+        var _ = (int) execv.invoke(pathAddress, argumentsAddress);
     }
 
     private static void closeDescriptorsOnExec() throws Throwable {
@@ -115,7 +115,7 @@ public final class ProcessImage {
             for (Path file : files.toList()) {
                 int descriptor = Integer.parseInt(String.valueOf(file.getFileName()));
                 if (descriptor >= STANDARD_STREAM_COUNT) {
-                    var _ = (int) fcntl.invokeExact(descriptor, F_SETFD, FD_CLOEXEC);
+                    var _ = (int) fcntl.invoke(descriptor, F_SETFD, FD_CLOEXEC);
                 }
             }
         }

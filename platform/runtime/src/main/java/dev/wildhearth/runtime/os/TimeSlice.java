@@ -45,7 +45,7 @@ public final class TimeSlice {
             attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
             attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK_FLAG);
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, slice.toNanos());
-            return (long) systemCall.invokeExact(callNumber.longValue(), (long) threadId, attributes, 0L) == 0;
+            return (long) systemCall.invoke(callNumber.longValue(), (long) threadId, attributes, 0L) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setattr: slice=" + slice, e);
         }
