@@ -82,6 +82,22 @@ class FlushTest {
     }
 
     @Test
+    void delaysNearChangesSoonUnderSevereQueueing() {
+        fixture.runWithStalls(300, 3000);
+
+        assertThat(countDeltasInOneSecond()).isBetween(6, 8);
+    }
+
+    @Test
+    void keepsNearFlushDelayAfterOneLongPause() {
+        fixture.runMillis(500);
+        fixture.runWithStalls(2000, 2000);
+        fixture.runMillis(100);
+
+        assertThat(countDeltasInOneSecond()).isBetween(16, 20);
+    }
+
+    @Test
     void keepsFlushDelayWhileOneWorkerIsSlow() {
         SimulatedNode worker = fixture.simulation.getNode(fixture.workers.getFirst().nodeId);
         for (int pauseCount = 0; pauseCount < 30; pauseCount++) {

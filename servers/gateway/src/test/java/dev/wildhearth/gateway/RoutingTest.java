@@ -92,6 +92,20 @@ class RoutingTest {
     }
 
     @Test
+    void savesBacklogOfPlayerWithCreditsOnceWorkerIsNoLongerFull() {
+        firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
+        LongStream.rangeClosed(1, 64).forEach(number -> client.sendEdit(number, SPAWN));
+        fixture.runMillis(1500);
+        assertThat(firstWorker.receivedEdits.size()).isBetween(6, 3 * 64);
+
+        firstWorker.interceptor = _ -> null;
+        fixture.runMillis(400);
+
+        assertThat(client.received.getEditRepliesCount()).isEqualTo(64);
+        assertThat(client.waitForReplies(64)).allMatch(reply -> reply.endsWith("SAVED"));
+    }
+
+    @Test
     void sendsWholeBacklogOnceWorkerStopsAskingForRetries() {
         TestClient administrator = fixture.logIn("2 admin");
         firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());

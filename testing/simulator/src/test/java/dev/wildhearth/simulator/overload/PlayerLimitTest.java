@@ -21,7 +21,6 @@ import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.NaturalBlocks;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -85,17 +84,17 @@ class PlayerLimitTest {
 
     @Test
     void limitsLeasesOfRuleThatChecksPermissionLast() {
-        long startNanos = cluster.simulation.getNowNanos();
+        // These edits lease nothing. They earn the credits for all later ones, so the budget has no time to refill.
+        IntStream.range(0, 48)
+                .mapToObj(_ -> player.getSdk().submitAsync(createAction(CHECKS_FIRST_ID, 0)))
+                .toList()
+                .forEach(cluster::waitForResult);
         List<CompletableFuture<EditResult>> results = IntStream.range(0, 16)
                 .mapToObj(index -> player.getSdk().submitAsync(createAction(CHECKS_LAST_ID, index)))
                 .toList();
 
         assertThat(cluster.waitForResult(results.getLast()).reason()).startsWith("rate limit exceeded");
-        // Credits spread the edits over time, in which the budget of 200 per second refills. A chunk costs 2.
-        long refilledChunkCount = 100
-                * Duration.ofNanos(cluster.simulation.getNowNanos() - startNanos)
-                        .toSeconds();
-        assertThat(countLeaseGrants()).isLessThan(10 * CHUNKS_PER_EDIT + refilledChunkCount);
+        assertThat(countLeaseGrants()).isLessThan(10 * CHUNKS_PER_EDIT);
         cluster.runMillis(60_000);
         assertThat(cluster.runEdit(player, createAction(CHECKS_LAST_ID, 0)).reason())
                 .startsWith("missing permission");

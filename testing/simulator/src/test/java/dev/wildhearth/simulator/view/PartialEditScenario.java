@@ -13,6 +13,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.transport.TransportLimits;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.JavaSdkDriver;
 import dev.wildhearth.simulator.SdkDriver;
@@ -165,7 +166,13 @@ final class PartialEditScenario implements AutoCloseable {
             if (random.nextInt(4) == 0) {
                 var _ = drawElement(neighbors).getSdk().submitAsync(Town.changeAllChunks());
             }
-            gateways.forEach(ClusterNode::pauseProcess);
+            // The simulated keepalive checks once per period, and counts a peer that is paused then as silent
+            // throughout.
+            long periodMillis = TransportLimits.KEEPALIVE_PERIOD.toMillis();
+            long nowMillis = Duration.ofNanos(cluster.simulation.getNowNanos()).toMillis();
+            if (nowMillis % periodMillis + 24 < periodMillis) {
+                gateways.forEach(ClusterNode::pauseProcess);
+            }
             cluster.runMillis(24);
             gateways.forEach(ClusterNode::ensureRunning);
             cluster.runMillis(2);

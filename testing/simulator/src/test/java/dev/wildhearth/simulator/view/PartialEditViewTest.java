@@ -7,7 +7,6 @@ import dev.wildhearth.simulator.SdkDriver;
 import dev.wildhearth.simulator.TypeScriptSdkHost;
 import java.io.IOException;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -42,15 +41,15 @@ class PartialEditViewTest {
         }
     }
 
-    @Test
-    void showsEditOfNearAndDistantChunksWhole() {
-        try (var scenario = new PartialEditScenario(1)) {
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void showsEditOfNearAndDistantChunksWhole(int seed) {
+        try (var scenario = new PartialEditScenario(seed)) {
             scenario.startObserver(scenario.createRecordedJavaSdk());
 
             PartialEditScenario.FrameCounts counts = scenario.runEditsWithDistantParts();
 
-            // A stalled gateway may get snapshots in place of deltas. Distance itself makes nothing stale.
-            assertThat(counts.staleCount).as("stale frames").isLessThan(counts.completeCount / 10);
+            assertThat(counts.staleCount).as("stale frames").isZero();
             assertThat(counts.completeCount).as("frames with all parts").isGreaterThanOrEqualTo(COMPLETE_FRAME_COUNT);
             assertThat(scenario.cluster.servers.getNodes(Role.GATEWAY))
                     .map(node -> node.getMachine().getMetrics().getValue("gateway_distant_flush_delay_milliseconds"))
