@@ -127,6 +127,12 @@ final class OpenLoopLoad {
         return phase;
     }
 
+    /** Adds {@code delay} to each player's round trip. */
+    void setLinkDelay(Duration delay) {
+        players.forEach(player ->
+                cluster.simulation.getNetwork().setIngressDelay(player.client().getHostId(), delay));
+    }
+
     void waitUntilResolved() {
         cluster.servers.waitUntil(
                 () -> players.stream()
