@@ -79,3 +79,10 @@ drained at about 4 edits a second, and had not ended after 60 s. No invariant br
 `ZoneLossTest` first replaced the nodes one by one, as the runbook then said. Six of 60 seeds did not finish: the zone had two stores, and the removal of one waits until
 no partition lacks a copy, which took the other's replacement timeout of 5 minutes. That wait is safe, so the runbook changed instead. With all lost stores removed together, 100 seeds pass.
 The loss is a test of its own, because together with the seeds' disk faults it would exceed the fault model.
+
+## A store that fetches a wrong copy
+
+Seed 920027 of an unmerged build stopped a partition for good, and so failed the check of liveness. One store had wrong rows. Another had not served since the first of many crashes
+of all three, and fetched the partition from the wrong one. The two then share a vote, so no two independent copies agreed, and the partition waited for an operator, as documented.
+That is two faults in one partition, which the schedule means to exclude: it checks the other copies only when it damages the rows. The check and the schedule are unchanged,
+so such a seed can recur. Why the second store needed a whole copy was not traced.
