@@ -22,8 +22,8 @@ final class EditCredits {
     /** Refusals start when the wait for a credit exceeds {@link #excusedWaitNanos} by this much. */
     private static final long MAX_WAIT_GROWTH_NANOS = Duration.ofMillis(600).toNanos();
 
-    /** A longer gap in a player's replies is an outage. */
-    private static final long OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A longer gap in a player's replies is an outage. It is below {@link #MAX_WAIT_GROWTH_NANOS}, so no single gap starts refusals. */
+    private static final long OUTAGE_NANOS = Duration.ofMillis(550).toNanos();
 
     /** Below 80% of the capacity, the wait after an outage falls by at least this fraction of the elapsed time. */
     private static final int MIN_DRAIN_DIVISOR = 4;

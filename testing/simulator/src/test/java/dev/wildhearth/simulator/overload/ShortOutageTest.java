@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,15 +15,9 @@ class ShortOutageTest {
     private static final int EDITS_PER_SECOND = 25 * PLAYER_COUNT;
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 3000})
-    void refusesNoEditWithoutOutageOrAfterLongOutage(int outageMillis) {
+    @ValueSource(ints = {0, 500, 700, 900, 3000})
+    void refusesNoEditAfterOutage(int outageMillis) {
         checkLogOutage(outageMillis);
-    }
-
-    @Test
-    @KnownBug(id = "hang-34", failure = "failures after the outage")
-    void refusesNoEditAfterOutageOfUnderOneSecond() {
-        checkLogOutage(900);
     }
 
     private static void checkLogOutage(int outageMillis) {

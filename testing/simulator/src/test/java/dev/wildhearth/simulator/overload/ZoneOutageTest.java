@@ -4,19 +4,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One zone is cut off from the others under load, while players still reach its gateway. */
+/** One zone loses power under load, or is cut off from the others while players still reach its gateway. */
 class ZoneOutageTest {
+    @Test
+    @KnownBug(id = "hang-34", failure = "failures after the power loss")
+    void refusesNoEditAfterPowerLossAtThirdOfCapacity() {
+        try (var cluster = new TestCluster()) {
+            var load = new OpenLoopLoad(cluster, 120);
+            cluster.servers.setCpuCosts(CpuCosts.MEASURED);
+            cluster.servers
+                    .getNodes(Role.WORKER)
+                    .forEach(worker -> worker.getMachine().setCpuCosts(CpuCosts.MEASURED.scale(40)));
+            load.runPhase(360, Duration.ofSeconds(3));
+
+            cluster.servers.getNodes().stream()
+                    .filter(node -> node.getId().index() % 3 == 1)
+                    .forEach(ClusterNode::losePower);
+            OpenLoopLoad.Phase outage = load.runPhase(360, Duration.ofSeconds(10));
+            load.waitUntilResolved();
+
+            assertThat(outage.getFailedCount())
+                    .as("failures after the power loss: %s", outage)
+                    .isZero();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 6})
     void noEditWaitsForOverThreeSeconds(int seed) {
