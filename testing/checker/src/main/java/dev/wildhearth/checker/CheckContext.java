@@ -7,6 +7,7 @@ record CheckContext(
         BatchChecker batches,
         MachineModel machines,
         UndoModel undos,
+        EntityCensus entities,
         ItemCensus census,
         QuotaCensus quotas,
         Findings findings) {}

@@ -66,6 +66,7 @@ public final class Checker {
                 new BatchChecker(leases),
                 new MachineModel(),
                 new UndoModel(findings),
+                new EntityCensus(findings),
                 new ItemCensus(),
                 new QuotaCensus(findings),
                 findings);
@@ -120,6 +121,7 @@ public final class Checker {
                 checker.checkEdits();
             });
             context.batches().checkBatches(findings);
+            context.entities().checkEntities();
             if (hasAllRequests) {
                 context.census().checkTotals(findings);
                 context.quotas().checkTotals();
