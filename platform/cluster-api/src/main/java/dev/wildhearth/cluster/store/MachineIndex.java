@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Tells workers which machines and pending block updates exist, so that an area's owner runs them without a visitor. */
+/** Tells workers which machines, pending block updates and entities exist, so that an area's owner runs them without a visitor. */
 public interface MachineIndex {
     /**
      * One machine, or all pending block updates of a chunk. The latter has a block index beyond the chunk, and its phase
@@ -19,6 +19,7 @@ public interface MachineIndex {
         public static final int UPDATE_WINDOW_TICKS = 64;
 
         private static final int BLOCK_UPDATES_INDEX = 1 << 16;
+        private static final int ENTITIES_INDEX = BLOCK_UPDATES_INDEX + 1;
 
         public static Optional<Entry> ofBlockUpdates(Chunk chunk) {
             if (chunk.getBlockUpdates().isEmpty()) {
@@ -28,6 +29,17 @@ public interface MachineIndex {
                     chunk.getBlockUpdates().getEarliestDueTick() / UPDATE_WINDOW_TICKS, 0, Integer.MAX_VALUE - 1);
             return Optional.of(
                     new Entry(chunk.getId(), BLOCK_UPDATES_INDEX, new Machine.Schedule(Integer.MAX_VALUE, window)));
+        }
+
+        /** Returns the entry that says that a chunk has entities. It does not change while any remains. */
+        public static Optional<Entry> ofEntities(Chunk chunk) {
+            return chunk.getEntities().size() == 0
+                    ? Optional.empty()
+                    : Optional.of(new Entry(chunk.getId(), ENTITIES_INDEX, new Machine.Schedule(1, 0)));
+        }
+
+        public boolean isEntities() {
+            return blockIndex == ENTITIES_INDEX;
         }
 
         public boolean isBlockUpdates() {

@@ -150,7 +150,7 @@ public final class RecordApplier {
         boolean setsMachine = false;
         boolean setsContainer = false;
         for (Mutation mutation : delta.mutations()) {
-            setsMachine |= mutation instanceof Mutation.SetMachine;
+            setsMachine |= mutation instanceof Mutation.SetMachine || mutation instanceof Mutation.SetEntity;
             setsContainer |= mutation instanceof Mutation.SetContainer;
         }
         if (setsContainer) {

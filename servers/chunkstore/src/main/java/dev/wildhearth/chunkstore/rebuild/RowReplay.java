@@ -159,8 +159,9 @@ final class RowReplay {
         entry.isChanged = true;
         loadedBytes += Math.max(0, entry.resource.getContentBytes() - previousBytes);
         for (Mutation mutation : delta.mutations()) {
-            entry.hasChangedMachines |=
-                    mutation instanceof Mutation.SetMachine || mutation instanceof Mutation.SetBlockUpdate;
+            entry.hasChangedMachines |= mutation instanceof Mutation.SetMachine
+                    || mutation instanceof Mutation.SetBlockUpdate
+                    || mutation instanceof Mutation.SetEntity;
         }
     }
 
