@@ -277,9 +277,21 @@ final class TransferLog {
 
     private Stream<Mutation> streamDataWrites(ResourceDelta delta) {
         return delta.mutations().stream()
-                .filter(mutation ->
-                        mutation instanceof Mutation.SetCustomData || mutation instanceof Mutation.SetBlockData)
+                .filter(mutation -> mutation instanceof Mutation.SetCustomData
+                        || mutation instanceof Mutation.SetBlockData
+                        || mayPayWithEntity(delta, mutation))
                 .filter(selection::revertsMutation);
+    }
+
+    /** A new entity, or its data, may be what someone got for items. A crossing or a removal gives nobody anything. */
+    private static boolean mayPayWithEntity(ResourceDelta delta, Mutation mutation) {
+        return delta.cause().ruleId() != ResourceDelta.Cause.CROSSING_RULE_ID
+                && switch (mutation) {
+                    case Mutation.SetEntity set -> set.entity().isPresent();
+                    case Mutation.SetEntityData set ->
+                        !delta.mutations().contains(new Mutation.SetEntity(set.entityKey(), Optional.empty()));
+                    default -> false;
+                };
     }
 
     private Transfer createTransfer(EditId editId, ResourceDelta delta, Holding holding, long addedCount) {

@@ -63,6 +63,10 @@ public final class Engine {
         return world;
     }
 
+    public RuleRegistry getRules() {
+        return rules;
+    }
+
     public GameContent getContent() {
         return rules.getContent();
     }
@@ -179,7 +183,7 @@ public final class Engine {
     }
 
     public ExecutionResult executeEdit(PreparedEdit edit, Environment environment) {
-        var workingSet = new WorkingSet(world, rules, edit.getResources(), environment);
+        var workingSet = new WorkingSet(world, rules, quotas, edit.getResources(), environment);
         Throwable failure = null;
         try {
             edit.applyRule(workingSet);
@@ -191,6 +195,7 @@ public final class Engine {
                 if (!edit.isUndoStep()) {
                     new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
                 }
+                new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleEntities(!edit.isUndoStep());
                 return workingSet.commit();
             }
         } catch (OutOfMemoryError e) {
@@ -215,7 +220,7 @@ public final class Engine {
      * @return whether the rule stopped at an unavailable resource other than the player's record
      */
     public boolean needsOtherResources(PreparedEdit edit, Environment environment) {
-        var workingSet = new WorkingSet(world, rules, edit.getResources(), environment);
+        var workingSet = new WorkingSet(world, rules, quotas, edit.getResources(), environment);
         try {
             edit.applyRule(workingSet);
         } catch (OutOfMemoryError e) {

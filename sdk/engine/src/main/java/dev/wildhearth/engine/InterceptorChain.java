@@ -44,7 +44,8 @@ final class InterceptorChain {
         if (undoLog.size() == collectedCount) {
             return;
         }
-        List<WorldChange> changes = ChangeCollector.collectChanges(undoLog.subList(collectedCount, undoLog.size()));
+        List<WorldChange> changes =
+                ChangeCollector.collectChanges(workingSet, undoLog.subList(collectedCount, undoLog.size()));
         collectedCount = undoLog.size();
         if (!changes.isEmpty()) {
             changeSets.add(new ChangeSet(authorId, changes));

@@ -2,6 +2,7 @@ package dev.wildhearth.engine;
 
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
+import dev.wildhearth.api.EntityRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
@@ -36,6 +37,7 @@ public final class RuleRegistry implements GameRegistry {
     private final IntSet ruleIds = new IntOpenHashSet();
     private final List<Registration<Interceptor>> interceptors = new ArrayList<>();
     private final Int2ObjectMap<Registration<BlockRule>> blockRulesByType = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<EntityType> entityTypes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<BlockDefinition> blocks = new Int2ObjectAVLTreeMap<>();
     private final Int2ObjectMap<ItemDefinition> items = new Int2ObjectAVLTreeMap<>();
 
@@ -46,6 +48,8 @@ public final class RuleRegistry implements GameRegistry {
     private final GameContent content;
     private @Nullable Registration<SpawnRule> spawnRule;
     private boolean hasMovementCheck;
+    private boolean needsPlayerPositions;
+    private int maxActivationRadiusBlocks;
 
     public RuleRegistry(Iterable<? extends GamePlugin> plugins) {
         plugins.forEach(plugin -> plugin.registerRules(this));
@@ -93,6 +97,25 @@ public final class RuleRegistry implements GameRegistry {
             }
             putOnce(blockRulesByType, blockType, new Registration<>(ruleId, rule), "block has two rules: blockType=");
         }
+    }
+
+    @Override
+    public void addEntityRule(
+            int ruleId, int entityType, int periodTicks, int activationRadiusBlocks, EntityRule rule) {
+        reserveId(ruleId, rule);
+        EntityOperations.requireValidType(entityType);
+        putOnce(
+                entityTypes,
+                entityType,
+                new EntityType(new Registration<>(ruleId, rule), periodTicks, activationRadiusBlocks),
+                "entity has two rules: entityType=");
+        maxActivationRadiusBlocks = Math.max(maxActivationRadiusBlocks, activationRadiusBlocks);
+        enablePlayerPositions();
+    }
+
+    @Override
+    public void enablePlayerPositions() {
+        needsPlayerPositions = true;
     }
 
     @Override
@@ -148,6 +171,20 @@ public final class RuleRegistry implements GameRegistry {
 
     Optional<Registration<SpawnRule>> findSpawnRule() {
         return Optional.ofNullable(spawnRule);
+    }
+
+    public boolean needsPlayerPositions() {
+        return needsPlayerPositions;
+    }
+
+    /** Returns 0 if there is no entity rule. */
+    public int getMaxActivationRadiusBlocks() {
+        return maxActivationRadiusBlocks;
+    }
+
+    @Nullable
+    EntityType findEntityType(int entityType) {
+        return entityTypes.get(entityType);
     }
 
     boolean hasBlockRules() {

@@ -2,6 +2,7 @@ package dev.wildhearth.node.plugin;
 
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
+import dev.wildhearth.api.EntityRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
@@ -149,6 +150,22 @@ public final class PluginLoader {
         @Override
         public void addBlockRule(int ruleId, Set<Integer> blockTypes, BlockRule rule) {
             registry.addBlockRule(ruleId, blockTypes, new TimeLimitedBlockRule(rule, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void addEntityRule(
+                int ruleId, int entityType, int periodTicks, int activationRadiusBlocks, EntityRule rule) {
+            registry.addEntityRule(
+                    ruleId,
+                    entityType,
+                    periodTicks,
+                    activationRadiusBlocks,
+                    new TimeLimitedEntityRule(rule, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void enablePlayerPositions() {
+            registry.enablePlayerPositions();
         }
 
         @Override
