@@ -45,6 +45,6 @@ public interface Environment {
     default void onEntityDue(ResourceId chunkId, long dueTick) {}
 
     default PlayerPositions getPlayerPositions() {
-        throw new UnsupportedOperationException("this environment has no players");
+        return PlayerPositions.NONE;
     }
 }

@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.store;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import java.util.Optional;
@@ -31,11 +32,27 @@ public interface MachineIndex {
                     new Entry(chunk.getId(), BLOCK_UPDATES_INDEX, new Machine.Schedule(Integer.MAX_VALUE, window)));
         }
 
-        /** Returns the entry that says that a chunk has entities. It does not change while any remains. */
+        /** Returns the entry that says that a chunk has entities. Its phase is 1 if {@link #hasTraveler}. */
         public static Optional<Entry> ofEntities(Chunk chunk) {
-            return chunk.getEntities().size() == 0
-                    ? Optional.empty()
-                    : Optional.of(new Entry(chunk.getId(), ENTITIES_INDEX, new Machine.Schedule(1, 0)));
+            if (chunk.getEntities().size() == 0) {
+                return Optional.empty();
+            }
+            ResourceId chunkId = chunk.getId();
+            boolean hasTraveler = chunk.getEntities().asMap().values().stream()
+                    .map(entity -> entity.motion().computeEnd().getChunkId())
+                    .anyMatch(endId -> Math.abs(endId.getChunkX() - chunkId.getChunkX()) > 1
+                            || Math.abs(endId.getChunkZ() - chunkId.getChunkZ()) > 1);
+            return Optional.of(new Entry(chunkId, ENTITIES_INDEX, new Machine.Schedule(2, hasTraveler ? 1 : 0)));
+        }
+
+        /** Returns whether {@code mutation} can change the result of {@link #ofEntities}. */
+        public static boolean affectsEntities(Mutation mutation) {
+            return mutation instanceof Mutation.SetEntity || mutation instanceof Mutation.SetEntityMotion;
+        }
+
+        /** Requires {@link #isEntities}. Returns whether some motion ends beyond the adjacent chunks, which a wandering mob's seldom does. */
+        public boolean hasTraveler() {
+            return schedule.phaseTicks() == 1;
         }
 
         public boolean isEntities() {

@@ -12,6 +12,7 @@ import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.DeltaConflict;
 import dev.wildhearth.cluster.store.DeltaValidator;
+import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.DeltaOutline;
 import dev.wildhearth.world.Mutation;
@@ -161,7 +162,7 @@ final class RowReplay {
         for (Mutation mutation : delta.mutations()) {
             entry.hasChangedMachines |= mutation instanceof Mutation.SetMachine
                     || mutation instanceof Mutation.SetBlockUpdate
-                    || mutation instanceof Mutation.SetEntity;
+                    || MachineIndex.Entry.affectsEntities(mutation);
         }
     }
 

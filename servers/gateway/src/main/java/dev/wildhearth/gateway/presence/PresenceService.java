@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.presence;
 
+import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Batches;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
@@ -37,6 +38,11 @@ public final class PresenceService {
         publisher = new LocationPublisher(context);
         subscriber = new LocationSubscriber(context, visiblePlayers);
         loop.scheduleRepeating(settings.updateInterval().dividedBy(2), this::runRound);
+    }
+
+    /** Lets workers subscribe to the positions of this gateway's players, for their rules. */
+    public void startServingWorkers(NodeContext context, PlacementView placement) {
+        var _ = new PositionPublisher(context, placement, publisher.getLocalPlayers());
     }
 
     /**
