@@ -260,7 +260,9 @@ final class TransferLog {
         if (writesData(delta)) {
             dataWriterIds.add(editId);
         }
-        if (streamDataWrites(delta).anyMatch(mutation -> !isTradeOffer(delta.resourceId(), mutation))) {
+        if (streamDataWrites(delta)
+                .anyMatch(
+                        mutation -> !isTradeOffer(delta.resourceId(), mutation) && !createsCarrier(delta, mutation))) {
             dataPayerIds.add(editId);
         }
     }
@@ -269,6 +271,18 @@ final class TransferLog {
         return resourceId.isPlayer()
                 && mutation instanceof Mutation.SetCustomData set
                 && set.key().startsWith(TRADE_OFFER_PREFIX);
+    }
+
+    /** An entity that is spawned to hold the items, such as a dropped stack, is their container and not their price. */
+    private static boolean createsCarrier(ResourceDelta delta, Mutation mutation) {
+        if (!(mutation instanceof Mutation.OfEntity change)) {
+            return false;
+        }
+        int key = Location.of(delta.resourceId(), change).blockIndex();
+        return delta.mutations().stream()
+                        .anyMatch(other -> other instanceof Mutation.SetEntity set && set.entityKey() == key)
+                && delta.mutations().stream()
+                        .anyMatch(other -> other instanceof Mutation.SetSlot set && set.containerKey() == key);
     }
 
     private boolean writesData(ResourceDelta delta) {

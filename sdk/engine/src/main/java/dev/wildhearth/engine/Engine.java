@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -132,11 +131,6 @@ public final class Engine {
                         null,
                         position,
                         isIsolated));
-    }
-
-    /** Returns nothing if the game has no spawn rule. {@code actor} is at the default spawn position. */
-    public Optional<PlayerSpawn> prepareSpawn(Actor actor) {
-        return rules.findSpawnRule().map(rule -> new PlayerSpawn(world, rules, rule, actor));
     }
 
     /** The terrain of {@code chunk} must be loaded. */

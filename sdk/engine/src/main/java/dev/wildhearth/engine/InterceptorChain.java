@@ -23,6 +23,7 @@ final class InterceptorChain {
 
     InterceptorChain(WorkingSet workingSet) {
         this.workingSet = workingSet;
+        collectedCount = workingSet.interceptedCount;
     }
 
     void runInterceptors(List<Registration<Interceptor>> interceptors, EditOrigin origin) {

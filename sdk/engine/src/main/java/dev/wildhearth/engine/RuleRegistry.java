@@ -10,6 +10,7 @@ import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.SessionRule;
 import dev.wildhearth.api.SpawnRule;
 import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.GameContent;
@@ -37,6 +38,8 @@ public final class RuleRegistry implements GameRegistry {
     private final IntSet ruleIds = new IntOpenHashSet();
     private final List<Registration<Interceptor>> interceptors = new ArrayList<>();
     private final Int2ObjectMap<Registration<BlockRule>> blockRulesByType = new Int2ObjectOpenHashMap<>();
+    private final List<Registration<SessionRule>> loginRules = new ArrayList<>();
+    private final List<Registration<SessionRule>> logoutRules = new ArrayList<>();
     private final Int2ObjectMap<EntityType> entityTypes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<BlockDefinition> blocks = new Int2ObjectAVLTreeMap<>();
     private final Int2ObjectMap<ItemDefinition> items = new Int2ObjectAVLTreeMap<>();
@@ -56,6 +59,8 @@ public final class RuleRegistry implements GameRegistry {
         applyReplacements(actions, actionReplacements, "no action to replace: ruleId=");
         applyReplacements(blocks, blockReplacements, "no block to replace: type=");
         interceptors.sort(Comparator.comparingInt(Registration::ruleId));
+        loginRules.sort(Comparator.comparingInt(Registration::ruleId));
+        logoutRules.sort(Comparator.comparingInt(Registration::ruleId));
         content = new GameContent(List.copyOf(blocks.values()), List.copyOf(items.values()), hasMovementCheck);
     }
 
@@ -129,6 +134,18 @@ public final class RuleRegistry implements GameRegistry {
     }
 
     @Override
+    public void addLoginRule(int ruleId, SessionRule rule) {
+        reserveId(ruleId, rule);
+        loginRules.add(new Registration<>(ruleId, rule));
+    }
+
+    @Override
+    public void addLogoutRule(int ruleId, SessionRule rule) {
+        reserveId(ruleId, rule);
+        logoutRules.add(new Registration<>(ruleId, rule));
+    }
+
+    @Override
     public void enableMovementCheck() {
         hasMovementCheck = true;
     }
@@ -167,6 +184,18 @@ public final class RuleRegistry implements GameRegistry {
     /** Returns the interceptors by ascending id. */
     List<Registration<Interceptor>> getInterceptors() {
         return interceptors;
+    }
+
+    public boolean hasSessionRules() {
+        return !loginRules.isEmpty() || !logoutRules.isEmpty();
+    }
+
+    List<Registration<SessionRule>> getLoginRules() {
+        return loginRules;
+    }
+
+    List<Registration<SessionRule>> getLogoutRules() {
+        return logoutRules;
     }
 
     Optional<Registration<SpawnRule>> findSpawnRule() {

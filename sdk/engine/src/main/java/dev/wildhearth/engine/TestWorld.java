@@ -108,10 +108,28 @@ public final class TestWorld {
 
     /** Runs the spawn rule, if any, for {@code actor} at the default spawn position. A rejection fails the test. */
     public BlockPosition spawnPlayer(Actor actor) {
-        Optional<PlayerSpawn> spawn = engine.prepareSpawn(actor);
-        spawn.ifPresent(present -> requireSaved(executeEdit(present::getEdit)));
+        SessionEdit spawn = runSessionEdit(actor, SessionEdit::addSpawnRule);
         createPlayer(actor.playerId());
-        return spawn.map(PlayerSpawn::getPosition).orElse(actor.position());
+        return spawn.findSpawnPosition().orElse(actor.position());
+    }
+
+    /** Runs the login rules, and makes the player online. A rejection fails the test. */
+    public void logIn(Actor actor) {
+        runSessionEdit(actor, SessionEdit::addLoginRules);
+        setPlayerPosition(actor.playerId(), actor.position());
+    }
+
+    /** Makes the player offline, and runs the logout rules. A rejection fails the test. */
+    public void logOut(Actor actor) {
+        removePlayerPosition(actor.playerId());
+        runSessionEdit(actor, SessionEdit::addLogoutRules);
+    }
+
+    private SessionEdit runSessionEdit(Actor actor, Consumer<SessionEdit> ruleSelector) {
+        var edit = new SessionEdit(engine, actor);
+        ruleSelector.accept(edit);
+        requireSaved(executeEdit(edit::getEdit));
+        return edit;
     }
 
     /** Makes a player online at {@code position}, for entities and rules. Running an action does so too. */

@@ -67,6 +67,9 @@ final class WorkingSet {
     /** The length of the undo log when the rule of {@link #updatedPosition} returned. */
     int blockRuleMutationCount;
 
+    /** The length of the undo log that interceptors have seen. A login has several rules. */
+    int interceptedCount;
+
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
     private final List<UndoEntry> undoLog = new ArrayList<>(4);
@@ -209,6 +212,7 @@ final class WorkingSet {
         if (!rules.getInterceptors().isEmpty()) {
             countAccess();
             new InterceptorChain(this).runInterceptors(rules.getInterceptors(), origin);
+            interceptedCount = undoLog.size();
         }
     }
 

@@ -43,6 +43,12 @@ public interface GameRegistry {
     /** Sets the rule for new players. Only one plug-in may set it. */
     void setSpawnRule(int ruleId, SpawnRule rule);
 
+    /** Adds a rule that commits with each login, after the spawn rule. Such rules run in ascending order of id. */
+    void addLoginRule(int ruleId, SessionRule rule);
+
+    /** Adds a rule that commits when a connection has closed or, if its gateway has failed, with the next login. */
+    void addLogoutRule(int ruleId, SessionRule rule);
+
     /** Makes gateways stop players at {@linkplain BlockDefinition#isSolid solid} blocks. */
     void enableMovementCheck();
 

@@ -91,6 +91,7 @@ public final class Gateway implements Server {
                 loop,
                 settings,
                 world,
+                context::getClusterVersion,
                 new Authenticator(loop, world, tokenVerifier),
                 players,
                 logins,

@@ -164,6 +164,7 @@ final class StorageConverter {
                 case SetCustomData set when set.key().startsWith(Ban.KEY_PREFIX) -> {}
                 // The engine keeps an undo's pauses under these keys, which no rule can write.
                 case SetCustomData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
+                case SetCustomData set when set.key().equals(PlayerRecord.SESSION_KEY) -> {}
                 case Mutation.SetBlockData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
                 case SetCustomData(String key, byte[] value) ->
                     writes.add(new Write.DataWrite(key, abbreviateData(value)));

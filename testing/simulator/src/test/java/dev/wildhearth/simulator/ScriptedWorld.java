@@ -6,6 +6,7 @@ import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.client.Action;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
@@ -105,6 +106,11 @@ public final class ScriptedWorld implements AutoCloseable {
         return cluster.runEdit(
                         clients.computeIfAbsent(playerId, cluster::logIn), PluginAssembly.createAction(ACTION_ID, 0))
                 .isSaved();
+    }
+
+    public EditResult runOnWorker(int workerIndex, PlayerClient client, Consumer<ActionTransaction> newBody) {
+        body = newBody;
+        return cluster.runEdit(client, cluster.routeToWorker(workerIndex, PluginAssembly.createAction(ACTION_ID, 0)));
     }
 
     public void saveEdit(long playerId, Consumer<ActionTransaction> newBody) {

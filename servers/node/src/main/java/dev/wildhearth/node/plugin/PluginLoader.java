@@ -10,6 +10,7 @@ import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.SessionRule;
 import dev.wildhearth.api.SpawnRule;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -171,6 +172,16 @@ public final class PluginLoader {
         @Override
         public void setSpawnRule(int ruleId, SpawnRule rule) {
             registry.setSpawnRule(ruleId, new TimeLimitedSpawnRule(rule, createGuard(ruleId)));
+        }
+
+        @Override
+        public void addLoginRule(int ruleId, SessionRule rule) {
+            registry.addLoginRule(ruleId, new TimeLimitedSessionRule(rule, createGuard(ruleId)));
+        }
+
+        @Override
+        public void addLogoutRule(int ruleId, SessionRule rule) {
+            registry.addLogoutRule(ruleId, new TimeLimitedSessionRule(rule, createGuard(ruleId)));
         }
 
         @Override
