@@ -73,9 +73,10 @@ public final class Worker implements Server {
             RuleSource ruleSource,
             WorkerClients clients) {
         var messages = new MessagePublisher(context);
-        var positions = new PositionFeed(context, clients.placement());
+
         LockSession lockSession = clients.lockSessionFactory().apply(new LockEvents());
         worldClock = lockSession.getWorldClock();
+        var positions = new PositionFeed(context, clients.placement(), worldClock);
         worker = new WorkerContext(
                 context.nodeId(),
                 context.loop(),

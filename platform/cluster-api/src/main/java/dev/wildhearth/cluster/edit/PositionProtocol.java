@@ -19,9 +19,9 @@ public final class PositionProtocol {
 
     public static final Duration SEND_INTERVAL = Duration.ofMillis(250);
 
-    /** The worker's only message. */
+    /** The worker repeats this every second, because clients need the world time to compute the positions of entities. */
     @Since(EntityState.CLUSTER_VERSION)
-    public record Subscription(NodeId workerId) {}
+    public record Subscription(NodeId workerId, long worldTimeMillis) {}
 
     /** If two gateways report one player, the higher connection {@code epoch} is right. */
     public record Player(long playerId, long epoch, BlockPosition position) {}

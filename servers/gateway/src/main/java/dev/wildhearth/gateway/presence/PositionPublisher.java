@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the positions of this gateway's players to the workers that ask for them. Without any, it does nothing. */
@@ -21,9 +22,12 @@ final class PositionPublisher {
     private final EventLoop loop;
     private final PlacementView placement;
     private final LocationIndex players;
+    private final LongConsumer worldTimeListener;
     private boolean isScheduled;
 
-    PositionPublisher(NodeContext context, PlacementView placement, LocationIndex players) {
+    PositionPublisher(
+            NodeContext context, PlacementView placement, LocationIndex players, LongConsumer worldTimeListener) {
+        this.worldTimeListener = worldTimeListener;
         loop = context.loop();
         this.placement = placement;
         this.players = players;
@@ -76,6 +80,7 @@ final class PositionPublisher {
         @Override
         public void onMessage(PositionProtocol.Subscription subscription) {
             workerId = subscription.workerId();
+            worldTimeListener.accept(subscription.worldTimeMillis());
             subscribers.add(this);
             scheduleRound();
         }

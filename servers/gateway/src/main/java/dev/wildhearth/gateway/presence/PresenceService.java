@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalInt;
+import java.util.function.LongConsumer;
 
 /** Lets players see each other, also across gateways. It works in rounds, two per update interval. */
 public final class PresenceService {
@@ -40,9 +41,9 @@ public final class PresenceService {
         loop.scheduleRepeating(settings.updateInterval().dividedBy(2), this::runRound);
     }
 
-    /** Lets workers subscribe to the positions of this gateway's players, for their rules. */
-    public void startServingWorkers(NodeContext context, PlacementView placement) {
-        var _ = new PositionPublisher(context, placement, publisher.getLocalPlayers());
+    /** Lets workers subscribe to the positions of this gateway's players, for their rules. They report the world time. */
+    public void startServingWorkers(NodeContext context, PlacementView placement, LongConsumer worldTimeListener) {
+        var _ = new PositionPublisher(context, placement, publisher.getLocalPlayers(), worldTimeListener);
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.wildhearth.worker.context;
 
 import dev.wildhearth.api.PlayerPosition;
 import dev.wildhearth.cluster.edit.PositionProtocol;
+import dev.wildhearth.cluster.lock.WorldClock;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.engine.PlayerPositions;
 import dev.wildhearth.runtime.Connection;
@@ -42,18 +43,20 @@ public final class PositionFeed implements PlayerPositions {
 
     private final NodeContext context;
     private final PlacementView placement;
+    private final WorldClock worldClock;
     private final Map<NodeId, Link> links = new TreeMap<>();
     private final Long2ObjectMap<Report> reportsByPlayer = new Long2ObjectOpenHashMap<>();
     private final Map<AreaId, AreaPlayers> playersByArea = new HashMap<>();
     private long nextConnectNanos = Long.MIN_VALUE;
     private boolean isIndexOutdated;
 
-    public PositionFeed(NodeContext context, PlacementView placement) {
+    public PositionFeed(NodeContext context, PlacementView placement, WorldClock worldClock) {
+        this.worldClock = worldClock;
         this.context = context;
         this.placement = placement;
     }
 
-    /** Is called in each tick. The answers of the other methods change only here. */
+    /** Is called in each tick, once the world clock is set. The answers of the other methods change only here. */
     public void refreshPositions(boolean isNeeded) {
         if (!isNeeded && links.isEmpty() && !isIndexOutdated) {
             return;
@@ -67,7 +70,13 @@ public final class PositionFeed implements PlayerPositions {
         }
         if (isNeeded && nowNanos >= nextConnectNanos && context.getClusterVersion() >= EntityState.CLUSTER_VERSION) {
             nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
-            context.topology().getNodes(Role.GATEWAY).forEach(gatewayId -> links.computeIfAbsent(gatewayId, Link::new));
+            var subscription = new PositionProtocol.Subscription(context.nodeId(), worldClock.getMillis());
+            for (NodeId gatewayId : context.topology().getNodes(Role.GATEWAY)) {
+                Link link = links.computeIfAbsent(gatewayId, Link::new);
+                if (link.connection.isWritable()) {
+                    link.connection.send(subscription);
+                }
+            }
         }
         if (isIndexOutdated) {
             rebuildIndex();
@@ -155,7 +164,6 @@ public final class PositionFeed implements PlayerPositions {
         Link(NodeId gatewayId) {
             this.gatewayId = gatewayId;
             connection = context.network().connect(gatewayId, PositionProtocol.PROTOCOL, this);
-            connection.send(new PositionProtocol.Subscription(context.nodeId()));
         }
 
         @Override

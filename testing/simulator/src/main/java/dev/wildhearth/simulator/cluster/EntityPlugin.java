@@ -100,7 +100,7 @@ public final class EntityPlugin implements GamePlugin, Rule<EntityPlugin.Command
             case WITHDRAW -> moveLastItem(entity.getContainer(), inventory);
             case PUSH ->
                 entity.followPath(
-                        List.of(drawPosition(random, 40), drawPosition(random, 4), drawPosition(random, 40)), 30);
+                        List.of(drawPosition(random, 40), drawPosition(random, 4), drawPosition(random, 40)), 80);
             case TELEPORT -> entity.teleportTo(drawPosition(random, 20));
             case REMOVE, REMOVE_NEAREST -> {}
         }

@@ -1,17 +1,28 @@
 package dev.wildhearth.simulator.workload;
 
 import dev.wildhearth.client.Action;
+import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.VisibleEntity;
+import dev.wildhearth.protocol.Position;
 import dev.wildhearth.simulator.cluster.Choices;
 import dev.wildhearth.simulator.cluster.EntityPlugin;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
+import dev.wildhearth.world.BlockPosition;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The part of a {@link Workload} that uses the {@link EntityPlugin}. It draws from a random source of its own. */
@@ -19,12 +30,20 @@ public final class EntityWorkload {
     private static final double SEED_PROBABILITY = 0.5;
     private static final int MAX_TARGET_COUNT = 8;
 
+    /** Longer than the longest motion. */
+    private static final Duration ARRIVAL_TIME = Duration.ofSeconds(5);
+
     private final SimulatedCluster cluster;
     private final Choices choices;
     private final EntityPlugin plugin = new EntityPlugin();
 
     /** The entities that some player has seen, and has not seen removed. */
     private final List<EntityPlugin.Target> targets = new ArrayList<>();
+
+    /** The entities that some edit may have sent away from the four chunks at the center, which every view includes. */
+    private final Set<Long> travelerIds = new HashSet<>();
+
+    private final Map<PlayerClient, EntityObserver> observers = new LinkedHashMap<>();
 
     private EntityWorkload(SimulatedCluster cluster, Choices choices) {
         this.cluster = cluster;
@@ -40,6 +59,46 @@ public final class EntityWorkload {
         return choices.drawEvent(SEED_PROBABILITY)
                 ? Optional.of(new EntityWorkload(cluster, choices))
                 : Optional.empty();
+    }
+
+    /** Starts a client that also shows entities. Its view must have a radius of 1. */
+    PlayerClient startObserver(Function<ClientListener, PlayerClient> clientFactory) {
+        var observer = new EntityObserver(cluster);
+        PlayerClient client = clientFactory.apply(observer);
+        observers.put(client, observer);
+        return client;
+    }
+
+    /** Requires that no client has lost an entity that stayed at the center, and that each open one shows what is stored. */
+    void checkViews() {
+        cluster.getSimulation().runFor(ARRIVAL_TIME);
+        Map<Long, VisibleEntity> storedEntities = new StoredEntities(cluster).readEntitiesNearCenter();
+        observers.forEach((client, observer) -> {
+            List<Long> lostIds = observer.getLostIds().stream()
+                    .filter(id -> storedEntities.containsKey(id) && !travelerIds.contains(id))
+                    .toList();
+            if (!lostIds.isEmpty()) {
+                throw new AssertionError(
+                        "a frame has omitted entities: client=%s entityIds=%s".formatted(client, lostIds));
+            }
+            if (!client.isClosed()) {
+                Position position = client.getSdk().getPosition().orElseThrow();
+                var expectedEntities = new HashMap<>(storedEntities);
+                expectedEntities
+                        .values()
+                        .removeIf(entity ->
+                                Math.abs(entity.chunkId().getChunkX() - position.getX() / BlockPosition.CHUNK_SIDE) > 1
+                                        || Math.abs(entity.chunkId().getChunkZ()
+                                                        - position.getZ() / BlockPosition.CHUNK_SIDE)
+                                                > 1);
+                if (!observer.getEntities().equals(expectedEntities)) {
+                    throw new AssertionError(
+                            "a view's entities differ from the stored ones: client=%s expected=%s actual=%s"
+                                    .formatted(client, expectedEntities, observer.getEntities()));
+                }
+                cluster.getTrace().addCount("checked.visible_entity_count", expectedEntities.size());
+            }
+        });
     }
 
     void runStep(PlayerClient client) {
@@ -78,6 +137,9 @@ public final class EntityWorkload {
         Action action = new EntityPlugin.Command(
                         operation, target, choices.random().nextLong())
                 .toAction(choices.drawElement(Town.ALL_CHESTS));
+        if (operation == EntityPlugin.Operation.PUSH || operation == EntityPlugin.Operation.TELEPORT) {
+            travelerIds.add(target.entityId());
+        }
         client.getSdk().submit(action, result -> {
             if (result.isSaved()) {
                 cluster.getTrace().addCount("saved.entity." + operation, 1);

@@ -126,6 +126,7 @@ public final class Workload {
     /** Closes the containers that machines still change, lets the views catch up, and records them. */
     public void recordFinalViews() {
         clients.forEach(client -> ActionGenerator.listMachineContainers().forEach(client.getSdk()::closeContainer));
+        entities.ifPresent(EntityWorkload::checkViews);
         cluster.getSimulation().runFor(CONVERGENCE_TIME);
         clients.removeIf(PlayerClient::isClosed);
         clients.forEach(PlayerClient::recordFinalView);
@@ -218,6 +219,11 @@ public final class Workload {
             var view = new PredictedView();
             client = new PlayerClient(cluster, history, playerId, settings, followsRedirects, view);
             predictedViews.put(client, view);
+        } else if (entities.isPresent() && settings.viewRadiusChunks() == 1) {
+            ClientSettings viewSettings = settings;
+            client = entities.get()
+                    .startObserver(observer ->
+                            new PlayerClient(cluster, history, playerId, viewSettings, followsRedirects, observer));
         } else {
             client = new PlayerClient(cluster, history, playerId, settings, followsRedirects);
         }
