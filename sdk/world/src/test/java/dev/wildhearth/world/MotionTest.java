@@ -49,6 +49,25 @@ class MotionTest {
         }
     }
 
+    /** The TypeScript SDK's tests have the same motion and checksum. */
+    @Test
+    void computesExactPositionsAtTheLimitsOfCoordinatesSegmentsAndTicks() {
+        long startTick = 36_000_000_000L;
+        var motion = new Motion(
+                new EntityPosition(4_294_967_295L, 65_535, 0),
+                startTick,
+                List.of(
+                        new Motion.Segment(-65_536, -65_535, 65_535, 11_999),
+                        new Motion.Segment(0, 0, 0, 7),
+                        new Motion.Segment(1, 333, -65_533, 12_000),
+                        new Motion.Segment(-10, 7, 3, 3)));
+        long checksum = LongStream.range(startTick - 5, startTick + 24_020)
+                .mapToObj(motion::computePosition)
+                .flatMapToLong(position -> LongStream.of(position.x(), position.y(), position.z()))
+                .reduce(0, (sum, value) -> (sum * 31 + value) % 1_000_000_007);
+        assertThat(checksum).isEqualTo(9_771_767);
+    }
+
     @Test
     void neverExceedsTheRequestedSpeed() {
         Motion motion = new Motion(START, 10, List.of()).withSegmentAtSpeed(START.addBlocks(3, 0, -4), 3);
