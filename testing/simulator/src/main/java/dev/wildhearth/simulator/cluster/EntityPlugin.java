@@ -27,8 +27,8 @@ import java.util.SplittableRandom;
  */
 public final class EntityPlugin implements GamePlugin, Rule<EntityPlugin.Command, ActionTransaction> {
     public static final int ACTION_ID = 9001;
+    public static final int MOB_RULE_ID = 9002;
 
-    private static final int MOB_RULE_ID = 9002;
     private static final int CART = 1;
     private static final int MOB = 2;
     private static final int CENTER = SimulationSettings.WORLD_SIDE_CHUNKS * BlockPosition.CHUNK_SIDE / 2;

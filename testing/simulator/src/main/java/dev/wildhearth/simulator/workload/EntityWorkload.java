@@ -35,6 +35,7 @@ public final class EntityWorkload {
 
     private final SimulatedCluster cluster;
     private final Choices choices;
+    private final boolean hasUndos;
     private final EntityPlugin plugin = new EntityPlugin();
 
     /** The entities that some player has seen, and has not seen removed. */
@@ -45,11 +46,17 @@ public final class EntityWorkload {
 
     private final Map<PlayerClient, EntityObserver> observers = new LinkedHashMap<>();
 
-    private EntityWorkload(SimulatedCluster cluster, Choices choices) {
+    private EntityWorkload(SimulatedCluster cluster, Choices choices, boolean hasUndos) {
+        this.hasUndos = hasUndos;
         this.cluster = cluster;
         this.choices = choices;
         cluster.addPlugin(plugin);
         cluster.getTrace().addCount("seeds_with_entities", 1);
+    }
+
+    /** Returns a workload for a run in which undos remove and restore entities. No node of {@code cluster} may have started. */
+    public static EntityWorkload createForUndos(SimulatedCluster cluster) {
+        return new EntityWorkload(cluster, cluster.getChoices(), true);
     }
 
     /** Decides whether a seed has entities. No node of {@code cluster} may have started. */
@@ -57,7 +64,7 @@ public final class EntityWorkload {
         var choices = new Choices(new SplittableRandom(
                 HashCommon.murmurHash3(cluster.getSimulation().getSeed() + 1)));
         return choices.drawEvent(SEED_PROBABILITY)
-                ? Optional.of(new EntityWorkload(cluster, choices))
+                ? Optional.of(new EntityWorkload(cluster, choices, false))
                 : Optional.empty();
     }
 
@@ -77,7 +84,7 @@ public final class EntityWorkload {
             List<Long> lostIds = observer.getLostIds().stream()
                     .filter(id -> storedEntities.containsKey(id) && !travelerIds.contains(id))
                     .toList();
-            if (!lostIds.isEmpty()) {
+            if (!lostIds.isEmpty() && !hasUndos) {
                 throw new AssertionError(
                         "a frame has omitted entities: client=%s entityIds=%s".formatted(client, lostIds));
             }
@@ -99,6 +106,10 @@ public final class EntityWorkload {
                 cluster.getTrace().addCount("checked.visible_entity_count", expectedEntities.size());
             }
         });
+    }
+
+    public void stopMobs() {
+        plugin.stopMobs();
     }
 
     void runStep(PlayerClient client) {
@@ -129,7 +140,7 @@ public final class EntityWorkload {
                             && countSavedEdits("entity_crossing") > initialCrossingCount;
                 },
                 () -> "no mob steps and crosses a border: hasMob=" + hasMob);
-        plugin.stopMobs();
+        stopMobs();
     }
 
     private void submitCommand(PlayerClient client, EntityPlugin.Operation operation, Consumer<EditResult> callback) {

@@ -38,6 +38,7 @@ class EntityUndoTest {
         script.saveEdit(THIEF_ID, transaction -> {
             Entity cart = transaction.getEntity(cartId, createHint(100));
             cart.getData().setValue("name", new byte[] {8});
+            cart.getData().setValue("damage", new byte[] {9});
             transaction.removeEntity(cart).forEach(transaction.getActorInventory()::addItems);
         });
         assertThat(script.revertThief().changes().entityCount()).isEqualTo(1);
