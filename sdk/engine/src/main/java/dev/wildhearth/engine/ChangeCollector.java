@@ -57,17 +57,14 @@ final class ChangeCollector {
     /** Returns the changes in the order of their first mutations, except that those of containers and entities are last. */
     static List<WorldChange> collectChanges(WorkingSet workingSet, List<WorkingSet.UndoEntry> undoLog) {
         var collector = new ChangeCollector();
-        EntityChangeCollector entities = workingSet.hasEntityAccess() ? new EntityChangeCollector() : null;
+        var entities = new EntityChangeCollector();
         for (WorkingSet.UndoEntry entry : undoLog) {
-            if (entry.resource() instanceof Chunk chunk
-                    && (entities == null || !entities.tryAddOriginal(chunk, entry.inverse()))) {
+            if (entry.resource() instanceof Chunk chunk && !entities.tryAddOriginal(chunk, entry.inverse())) {
                 collector.addOriginal(chunk, entry.inverse());
             }
         }
         collector.containers.forEach(collector::addContainerChange);
-        if (entities != null) {
-            entities.addChanges(workingSet, collector.changes);
-        }
+        entities.addChanges(workingSet, collector.changes);
         return Collections.unmodifiableList(collector.changes);
     }
 

@@ -89,6 +89,9 @@ final class EntityChangeCollector {
     }
 
     void addChanges(WorkingSet workingSet, List<WorldChange> changes) {
+        if (originals.isEmpty()) {
+            return;
+        }
         Map<Long, EntityState> previousEntities = indexEntities(Original::findPreviousEntity);
         Map<Long, EntityState> entities = indexEntities(Original::findEntity);
         for (Original original : originals.values()) {

@@ -80,7 +80,8 @@ class EntityUndoTest {
             mob.getData().setValue("damage", new byte[] {5});
             mob.setVelocity(4, 0, 0, 5);
         });
-        world.mobRule = (mob, transaction) -> mob.moveTo(createPosition(100 + transaction.getCurrentTick() % 7), 2);
+        world.mobRule =
+                (mob, transaction) -> mob.moveTo(createPosition(100 + (int) (transaction.getCurrentTick() % 7)), 2);
         world.startVisitor(2, 100);
         assertThat(script.revertThief().conflicts()).isEmpty();
         assertThat(script.<byte[]>runQuery(transaction ->
@@ -130,6 +131,20 @@ class EntityUndoTest {
                 .extracting(UndoReport.ConflictTotal::kind)
                 .containsExactly(Conflict.Kind.CONTAINER_NOT_EMPTY);
         assertThat(world.readOnlyEntity().goldCount()).isEqualTo(3);
+    }
+
+    @Test
+    void returnsItemsThatWereStolenFromACartInTheSameChunk() {
+        long cartId = world.createCart(100, 9);
+        script.startSelection();
+        script.saveEdit(
+                THIEF_ID,
+                transaction -> transaction
+                        .getEntity(cartId, createHint(100))
+                        .getContainer()
+                        .moveItems(ItemStack.of(GOLD, 4), transaction.getActorInventory()));
+        assertThat(script.revertThief().conflicts()).isEmpty();
+        assertThat(world.readOnlyEntity().goldCount()).isEqualTo(9);
     }
 
     @Test
