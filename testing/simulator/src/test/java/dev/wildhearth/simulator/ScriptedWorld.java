@@ -101,6 +101,10 @@ public final class ScriptedWorld implements AutoCloseable {
         transaction.declareDestroyed(createStack(type, count));
     }
 
+    public PlayerClient getClient(long playerId) {
+        return clients.computeIfAbsent(playerId, cluster::logIn);
+    }
+
     public boolean tryEdit(long playerId, Consumer<ActionTransaction> newBody) {
         body = newBody;
         return cluster.runEdit(

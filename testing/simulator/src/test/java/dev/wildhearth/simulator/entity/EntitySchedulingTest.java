@@ -2,6 +2,8 @@ package dev.wildhearth.simulator.entity;
 
 import static dev.wildhearth.simulator.ScriptedWorld.ADMIN_ID;
 import static dev.wildhearth.simulator.ScriptedWorld.GOLD;
+import static dev.wildhearth.simulator.ScriptedWorld.OWNER_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.THIEF_ID;
 import static dev.wildhearth.simulator.entity.EntityWorld.MOB;
 import static dev.wildhearth.simulator.entity.EntityWorld.createHint;
 import static dev.wildhearth.simulator.entity.EntityWorld.createPosition;
@@ -12,19 +14,25 @@ import dev.wildhearth.api.PlayerPosition;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.edit.BanClient;
+import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.PluginAssembly;
 import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -176,6 +184,28 @@ class EntitySchedulingTest {
         }
         world.mobRule = (_, _) -> {};
         world.assertEntityInvariantsHold();
+    }
+
+    @Test
+    void suspendsOnlyTheStepsOfABannedPlayersEntities() {
+        var ownerIds = new HashSet<Long>();
+        world.mobRule = (mob, _) -> ownerIds.add(mob.getOwnerId());
+        List.of(OWNER_ID, THIEF_ID)
+                .forEach(playerId ->
+                        script.saveEdit(playerId, transaction -> transaction.spawnEntity(MOB, createPosition(100))));
+        world.startVisitor(VISITOR_ID, 100);
+        cluster.runMillis(1000);
+        assertThat(ownerIds).containsExactlyInAnyOrder(OWNER_ID, THIEF_ID);
+
+        script.getClient(THIEF_ID).expectBan();
+        NodeContext admin = cluster.servers.startClientHost();
+        CompletableFuture<?> ban = new BanClient(admin, new PlacementClient(admin))
+                .setBan(THIEF_ID, Optional.of(new Ban(Ban.PERMANENT, true, "")));
+        cluster.waitUntil(ban::isDone);
+        cluster.runMillis(1000);
+        ownerIds.clear();
+        cluster.runMillis(2000);
+        assertThat(ownerIds).containsExactly(OWNER_ID);
     }
 
     @Test
