@@ -24,7 +24,7 @@ None of the rejected options was built, so they have no measurements.
 | How do views change? | Each flush compares the changed chunks with what the client has, by id. | Per-chunk change logs can lose one half of a crossing on a slow link. |
 | When does a logout rule run after a gateway's crash? | With the next login. A marker in the player record makes the two alternate. | A timeout needs an index of online players. |
 
-The checker's invariant came first. Its 14 forged histories include a copy that a later edit removes, a crossing at two positions, and a reused id.
+The checker's invariant came first. Its forged histories include a copy that a later edit removes, a crossing at two positions, and a reused id.
 
 ## Figures
 
@@ -52,6 +52,8 @@ The 28 bytes are more than the few that were planned: the tick takes 6 and the s
 - **Dropping stolen items hid them from an undo.** A spawn counted as a payment, so the player who picked them up was a protected buyer. An entity that
   is spawned to hold the items is now their container.
 - **A client's computed position is no valid hint,** because it runs ahead of the crossing's commit. Updates therefore name the storing chunk.
+
+Without the transits of `EntityView`, a viewer of 20 mobs saw as few as 13 while a store was paused. Without the stored tick, a paused worker saved steps twice.
 
 ## Open
 
