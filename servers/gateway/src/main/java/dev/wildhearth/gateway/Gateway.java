@@ -91,7 +91,6 @@ public final class Gateway implements Server {
                 loop,
                 settings,
                 world,
-                context::getClusterVersion,
                 new Authenticator(loop, world, tokenVerifier),
                 players,
                 logins,
@@ -109,8 +108,6 @@ public final class Gateway implements Server {
                 new FlushScheduler(loop, settings.readInterval(), flushDelay, commitClock),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
-        services.presence()
-                .startServingWorkers(context, placement, services.views().getWorldTime()::recordReading);
         storeIsolation = new StoreIsolationDetector(
                 loop, services.router(), services.views()::computeReachability, this::releasePlayers);
         loop.scheduleRepeating(PlayerSession.CHECK_PERIOD, () -> {

@@ -15,7 +15,6 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all connections of one gateway share. */
@@ -23,7 +22,6 @@ record GatewayServices(
         EventLoop loop,
         GatewaySettings settings,
         WorldSettings world,
-        IntSupplier clusterVersion,
         Authenticator authenticator,
         PlayerRegistry players,
         LoginQueue logins,

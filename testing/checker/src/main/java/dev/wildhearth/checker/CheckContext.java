@@ -7,7 +7,6 @@ record CheckContext(
         BatchChecker batches,
         MachineModel machines,
         UndoModel undos,
-        EntityCensus entities,
         ItemCensus census,
         QuotaCensus quotas,
         Findings findings) {}

@@ -66,7 +66,6 @@ public final class Checker {
                 new BatchChecker(leases),
                 new MachineModel(),
                 new UndoModel(findings),
-                new EntityCensus(findings),
                 new ItemCensus(),
                 new QuotaCensus(findings),
                 findings);
@@ -121,7 +120,6 @@ public final class Checker {
                 checker.checkEdits();
             });
             context.batches().checkBatches(findings);
-            context.entities().checkEntities();
             if (hasAllRequests) {
                 context.census().checkTotals(findings);
                 context.quotas().checkTotals();

@@ -1,6 +1,5 @@
 package dev.wildhearth.cluster.edit;
 
-import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -25,8 +24,6 @@ public record DeltaSummary(
                 default -> {}
             }
         }
-        // Clients take each key for a block index.
-        containerKeys.removeIf(EntityTable::isEntityKey);
         return new DeltaSummary(
                 delta.resourceId(), delta.version(), changesBlocks, changesSlots, List.copyOf(containerKeys));
     }

@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway.presence;
 
-import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Batches;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
@@ -11,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalInt;
-import java.util.function.LongConsumer;
 
 /** Lets players see each other, also across gateways. It works in rounds, two per update interval. */
 public final class PresenceService {
@@ -39,11 +37,6 @@ public final class PresenceService {
         publisher = new LocationPublisher(context);
         subscriber = new LocationSubscriber(context, visiblePlayers);
         loop.scheduleRepeating(settings.updateInterval().dividedBy(2), this::runRound);
-    }
-
-    /** Lets workers subscribe to the positions of this gateway's players, for their rules. They report the world time. */
-    public void startServingWorkers(NodeContext context, PlacementView placement, LongConsumer worldTimeListener) {
-        var _ = new PositionPublisher(context, placement, publisher.getLocalPlayers(), worldTimeListener);
     }
 
     /**

@@ -29,7 +29,6 @@ public final class Viewer {
     private final ViewService service;
     private final ChunkView chunks;
     private final ContainerView containers;
-    private final @Nullable EntityView entities;
     private final StatusReporter statuses;
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
@@ -98,9 +97,6 @@ public final class Viewer {
             needsPlayerSnapshot = true;
             statuses.requestInventoryReport();
         });
-        entities = features.contains(Feature.ENTITIES)
-                ? new EntityView(service, allowance, minPosition, flushRequester::requestDelayedFlush)
-                : null;
         budget = service.createBudget();
     }
 
@@ -202,9 +198,6 @@ public final class Viewer {
         }
         needsChunks |= isCongested;
         playerReader.drainChanges(frame, isCongested);
-        if (entities != null) {
-            entities.writeUpdates(frame, actor.position().getChunkId(), radiusChunks, isCongested);
-        }
         if (hasOpenContainers) {
             containers.writeUpdates(frame, actor, isCongested);
             hasOpenContainers = !containers.isEmpty();
@@ -272,9 +265,6 @@ public final class Viewer {
     public void close() {
         chunks.close();
         containers.close();
-        if (entities != null) {
-            entities.close();
-        }
         if (Objects.equals(player.effectReporter, effects)) {
             player.effectReporter = null;
         }

@@ -22,7 +22,6 @@ public record WorkerContext(
         ResourceReader resourceReader,
         PlacementView placement,
         MessageSink messages,
-        RuleInputs ruleInputs,
         SuspendedOwners suspendedOwners,
         UndoOperationWatch undoOperation,
         EditFailures failures,

@@ -27,7 +27,6 @@ public final class MachineScheduler {
     private final LoadWindow loadWindow = new LoadWindow();
     private final WorkerContext worker;
     private final TickClock clock;
-    private final EntityScheduler entities;
     private final OwnedMachines ownedMachines;
     private final SuspendedMachines suspensions;
 
@@ -38,12 +37,7 @@ public final class MachineScheduler {
     private int cancelledCount;
 
     public MachineScheduler(
-            WorkerContext worker,
-            TickClock clock,
-            MachineIndex index,
-            BlockUpdateScheduler blockUpdates,
-            EntityScheduler entities) {
-        this.entities = entities;
+            WorkerContext worker, TickClock clock, MachineIndex index, BlockUpdateScheduler blockUpdates) {
         this.worker = worker;
         this.clock = clock;
         var faultLog = new MachineFaultLog(worker.loop());
@@ -53,7 +47,6 @@ public final class MachineScheduler {
                 index,
                 faultLog,
                 blockUpdates,
-                entities,
                 machine -> scheduleAfter(machine, clock.getCurrentTick()),
                 this::cancelMachine);
     }
@@ -61,8 +54,7 @@ public final class MachineScheduler {
     /** Starts the steps due up to {@code currentTick}, or skips them if {@code session} is null. */
     public void startDueSteps(long currentTick, @Nullable StepContext session) {
         ownedMachines.listOutdatedAreas();
-        worker.suspendedOwners()
-                .refreshList(ownedMachines.getMachineCount() > 0 || ownedMachines.isListing() || entities.hasChunks());
+        worker.suspendedOwners().refreshList(ownedMachines.getMachineCount() > 0 || ownedMachines.isListing());
         removeCancelledMachines();
         if (session != null) {
             loadWindow.removeFinishedLoads(session.leases(), worker.loop().getMonotonicNanos());

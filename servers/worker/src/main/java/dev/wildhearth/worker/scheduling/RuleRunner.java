@@ -6,10 +6,8 @@ import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.Environment;
 import dev.wildhearth.engine.ExecutionResult;
-import dev.wildhearth.engine.PlayerPositions;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.worker.context.RuleInputs;
 import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.UndoOperationWatch;
 import dev.wildhearth.worker.lease.SessionLeases;
@@ -32,8 +30,6 @@ public final class RuleRunner implements Environment {
     private final SessionLeases leases;
     private final LoadTracker load;
     private final BlockUpdateTimer updateTimer;
-    private final EntityTimer entityTimer;
-    private final RuleInputs inputs;
     private final SuspendedOwners suspendedOwners;
     private final UndoOperationWatch undoOperation;
     private final SessionId sessionId;
@@ -50,16 +46,12 @@ public final class RuleRunner implements Environment {
             SessionLeases leases,
             LoadTracker load,
             BlockUpdateTimer updateTimer,
-            EntityTimer entityTimer,
-            RuleInputs inputs,
             SuspendedOwners suspendedOwners,
             UndoOperationWatch undoOperation,
             SessionId sessionId) {
         this.suspendedOwners = suspendedOwners;
         this.undoOperation = undoOperation;
         this.updateTimer = updateTimer;
-        this.entityTimer = entityTimer;
-        this.inputs = inputs;
         this.engine = engine;
         this.loop = loop;
         this.leases = leases;
@@ -136,21 +128,6 @@ public final class RuleRunner implements Environment {
     @Override
     public void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {
         updateTimer.onBlockUpdateScheduled(chunkId, dueTick);
-    }
-
-    @Override
-    public void onEntityDue(ResourceId chunkId, long dueTick) {
-        entityTimer.onEntityDue(chunkId, dueTick);
-    }
-
-    @Override
-    public int getClusterVersion() {
-        return inputs.clusterVersion().getAsInt();
-    }
-
-    @Override
-    public PlayerPositions getPlayerPositions() {
-        return inputs.positions();
     }
 
     @Override
