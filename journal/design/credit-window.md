@@ -62,12 +62,11 @@ With the log twice as slow again, an earlier version had outcomes of 10 s. One b
 
 ## The full scenario
 
-Two runs shared the 32-core machine; [docs/overload.md](../../docs/overload.md#measurements) has their figures. The p99 to an outcome fell from 2.9 to 1.1 s. Their goodput ratios of 2.4 to 3.7 mean little,
+Two runs shared the 32-core machine, with 0.5 cores of steal time. They refused 41% and 47% at capacity, their slowest outcomes took 5.5 and 6.8 s, and the p99 after an overload was 223 to 887 ms. The p99 to an outcome fell from 2.9 to 1.1 s. Their goodput ratios of 2.4 to 3.7 mean little,
 because the capacity phase was itself an overload, as in the earlier simultaneous runs. One of the two logs has a line about a slow node, which was not examined.
 
-**Open: too many refusals near the capacity.** One run saved 16,000 of 30,000 edits/s, and two seconds later 33,000 of 60,000. The shortened runs refused 0.1 to 7% at capacity, against 0.04% with the first credits.
-The likely cause is that the SDK drops every edit that is older than 300 ms, even if the arriving credit could carry it. With a gap of 450 ms between replies that loses a third of any load. Dropping only
-the edits beyond the new credit has not been tried.
+**Too many refusals near the capacity.** One run saved 16,000 of 30,000 edits/s, and two seconds later 33,000 of 60,000. The shortened runs refused 0.1 to 7% at capacity, against 0.04% with the first credits.
+The likely cause is that the SDK drops every edit that is older than 300 ms, even if the arriving credit could carry it. With a gap of 450 ms between replies that loses a third of any load. See the later corrections.
 
 ## Costs
 
