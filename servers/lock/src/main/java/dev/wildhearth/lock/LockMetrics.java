@@ -10,6 +10,7 @@ final class LockMetrics implements LockState.Observer {
     private final Metrics.Gauge leases;
     private final Metrics.Gauge waiters;
     private final Metrics.Gauge sessions;
+    private final Metrics.Gauge lastToken;
     private final Metrics.Counter expiredSessions;
     private final Metrics.Counter requests;
     private final Metrics.Counter grants;
@@ -19,13 +20,16 @@ final class LockMetrics implements LockState.Observer {
         leases = metrics.getGauge("lock_outstanding_leases", "Leases held by open sessions");
         waiters = metrics.getGauge("lock_waiters", "Queued acquisitions of open sessions");
         sessions = metrics.getGauge("lock_sessions", "Open sessions");
+        lastToken = metrics.getGauge("lock_last_token", "The highest fencing token that was granted");
         expiredSessions = metrics.getCounter("lock_expired_sessions_total", "Sessions expired as leader");
         requests = metrics.getCounter("lock_requests_total", "Acquire and release requests committed as leader");
         grants = metrics.getCounter("lock_grants_total", "Leases granted as leader");
         revocations = metrics.getCounter("lock_revocations_total", "Revocations requested as leader");
     }
 
-    void updateGauges(SessionTable table) {
+    void updateGauges(LockState state) {
+        SessionTable table = state.sessions;
+        lastToken.set(state.leases.getLastToken());
         leases.set(table.countLeases());
         waiters.set(table.getSessions().stream()
                 .mapToLong(session -> session.waitCount)

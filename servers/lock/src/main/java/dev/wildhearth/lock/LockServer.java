@@ -51,7 +51,7 @@ public final class LockServer implements Server {
                 context,
                 sessionEndpoint::getConnectedPeers,
                 (reporter, sessionId) -> term.ifPresent(current -> current.sessions.recordExit(reporter, sessionId)));
-        node.loop().scheduleRepeating(GAUGE_INTERVAL, () -> metrics.updateGauges(state.sessions));
+        node.loop().scheduleRepeating(GAUGE_INTERVAL, () -> metrics.updateGauges(state));
     }
 
     /** Makes {@code version} the first rollout, ahead of every session. Call it in the task that created this server. */

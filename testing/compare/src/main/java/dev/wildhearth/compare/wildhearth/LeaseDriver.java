@@ -72,10 +72,20 @@ public final class LeaseDriver implements LoadDriver {
                         + admin.listSessions().join());
         Answers.requireEqual(
                 "session count", cyclers.size(), admin.listSessions().join().size());
-        double serverGrantCount = cluster.getConfig().getNodes(Role.LOCK).stream()
-                .mapToDouble(
-                        replica -> cluster.scrapeMetrics(replica).orElseThrow().getSum("wildhearth_lock_grants_total"))
-                .sum();
-        Answers.requireEqual("grant count", failure.getNow(grantCount), Math.round(serverGrantCount));
+        long expectedCount = failure.getNow(grantCount);
+        Polling.waitUntil(
+                () -> scrapeLastToken() >= expectedCount,
+                TrialContext.START_TIMEOUT,
+                () -> "too few grants: expected=%d actual=%d".formatted(expectedCount, scrapeLastToken()));
+        Answers.requireEqual("grant count", expectedCount, scrapeLastToken());
+    }
+
+    /** Each grant takes the next token. Unlike the leaders' counters, this omits no grant during a change of leader. */
+    private long scrapeLastToken() {
+        return cluster.getConfig().getNodes(Role.LOCK).stream()
+                .mapToLong(replica ->
+                        Math.round(cluster.scrapeMetrics(replica).orElseThrow().getSum("wildhearth_lock_last_token")))
+                .max()
+                .orElseThrow();
     }
 }
