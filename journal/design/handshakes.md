@@ -57,3 +57,21 @@ They are the next step if the event loop still saturates: pass an executor to `n
 
 The cache key is the whole encoded certificate, a hit checks the validity period, and a changed key file creates a new
 context with an empty cache. These runs do not measure the recovery time after a partition.
+
+## Runs of the full scenario
+
+These valid runs of 458ab4f8 shared the 32-core machine two at a time, with 0.005 cores of steal time. One later run of 6ce08583, alone and with the changes to pacing, frames and stores, met all limits.
+
+| Figure | Default: two runs | `max_admission_delay: 20ms`: two runs | Limit |
+|---|---|---|---|
+| Worst p99 of edits during the wave, ms | 190, **244** | **218**, **258** | 200 |
+| The same once full | 92, 124 | 153, 171 | 200 |
+| The same 38 to 58 s after the crash | 153, **210** | 174, **285** | 200 |
+| p99 of visibility once full, ms | 99, 127 | 129, 191 | 200 |
+| The same after the crash | 162, **209** | **209**, **225** | 200 |
+| Players online once full | 4,576, 3,902 | 4,822, 4,490 | At least 3,000 |
+| p99 of loading a view, s | 0.7, 1.0 | 1.0, 1.2 | 3 |
+| p99 of reconnecting, s | **8.2**, 6.9 | 4.9, 7.1 | 8 |
+
+In those phases no edit failed and every waiting player had a position. For about 30 s after the crash, which the scenario does not limit, the p99 is
+several seconds; with 20 ms it reached the timeout of 10 s.
