@@ -86,4 +86,4 @@ A burst needs several round trips, and a far client or a slow log limits a heavy
 | Change | Result |
 |---|---|
 | The SDKs drop only the old edits that the arriving credit cannot carry | One valid run of `overload.yaml`, alone on the machine, at 3efb5c2d: 0.03% refused at capacity, and the limits on outcomes hold. The change was not measured apart from the run's being alone. |
-| A gap of 550 ms counts as an outage, instead of 1 s | Refusals start at a growth of 600 ms, so an outage of 900 ms refused edits on an idle cluster. `ShortOutageTest` now has no refusal from 500 to 3,000 ms. Refusals after a zone's power loss remain (hang-34). |
+| A gap of 550 ms counts as an outage, instead of 1 s | Refusals start at a growth of 600 ms, so an outage of 900 ms refused edits on an idle cluster. `ShortOutageTest` now has no refusal from 500 to 3,000 ms. A run of `overload.yaml` at f0180737 missed the same limits as the one above, with 0.17% refused at capacity. Refusals after a zone's power loss remain (hang-34). |

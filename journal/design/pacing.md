@@ -143,3 +143,25 @@ A lease wait adds 1.6 ms to the median in row 6, and 3.1 in row 1, because the b
 `WorkerConsolidator` gave all areas to one worker while handovers outweighed edits. It was removed, because a result from one worker says
 nothing about a cluster. No scenario triggered it, but `compare`'s `spread` did, where it nearly doubled the peak ([throughput.md](throughput.md)).
 Commit 0aa478fa has it.
+
+## The standard load before and after
+
+At f0180737, with pacing, fewer frames, the encoded cache and a budget of 32 GiB together, two runs had a worst p99 of 60 and 32 ms on 13.0 and 12.0 cores. So the cores did not fall.
+They had no control, and `bench` had begun to stagger its scrapes. A run of 3efb5c2d failed during its set-up; its message was lost, and hang-33 is the suspect. These are the earlier runs.
+
+With the servers on 16 cores, the load saves 35,400 edits and machine steps a second. The versions alternated on one machine, three runs each.
+No measured edit failed. Three runs neither show nor exclude a difference of a few milliseconds. Both versions had the same bots.
+
+| | 3fe66917 | 0.3.0 |
+|---|---|---|
+| Runs that pass | 2 of 3 | 3 of 3 |
+| Worst p99 (limit 50), ms | **53**, 43, 46 | 49.9, 47, 44 |
+| `ack` p50; p99 of all edits, ms | 14, 13, 12; 43, 36, 37 | 14, 14, 13; 43, 39, 34 |
+| Visibility p99, ms | 83, 78, 79 | 82, 79, 76 |
+| Chunk load p99, ms | 57, 57, 45 | 48, 43, 40 |
+| Server cores | 12.1, 11.9, 11.6 | 12.6, 11.8, 11.3 |
+| Server memory, GiB | 52, 53, 52 | 53, 52, 52 |
+| Steal time, cores | 0.01, 0.00, 0.00 | 0.02, 0.00, 0.00 |
+
+One run of 0ce79d45 on another such machine, with 0.04 cores of steal time, had a worst p99 of **70 ms**, and used 12.6 cores.
+Gateways use 4.4 cores, workers 3.4, chunk stores 2.0, lock replicas 1.1 and commit log replicas 1.0.
