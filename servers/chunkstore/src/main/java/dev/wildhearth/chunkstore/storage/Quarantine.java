@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
@@ -60,7 +61,7 @@ final class Quarantine {
     void keepRemovedFiles() throws IOException {
         for (Path link : DurableFiles.listDirectory(linkDirectory)) {
             Path file = databaseDirectory.resolve(link.getFileName());
-            if (Files.exists(file) && Files.isSameFile(file, link)) {
+            if (isLinkedFile(file, link)) {
                 Files.delete(link);
             }
         }
@@ -68,6 +69,15 @@ final class Quarantine {
             releaseLinks();
         } else {
             addDirectory(linkDirectory);
+        }
+    }
+
+    /** An open database's compaction can delete {@code file} at any moment, so a prior check of its existence would race. */
+    private static boolean isLinkedFile(Path file, Path link) throws IOException {
+        try {
+            return Files.isSameFile(file, link);
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 
