@@ -51,6 +51,12 @@ final class TemporaryClusterOptions {
             description = "Installs the land claims example, and claims each chunk with a container or conveyor.")
     private Optional<Path> landClaimsJar = Optional.empty();
 
+    @Option(
+            names = "--previous-release",
+            paramLabel = "PATH",
+            description = "Starts the nodes from this archive, unpacked archive or jars.zip, for an `upgrade` fault.")
+    private Optional<Path> previousRelease = Optional.empty();
+
     ClusterOptions toClusterOptions() {
         return new ClusterOptions(
                 replicaCount,
@@ -62,6 +68,7 @@ final class TemporaryClusterOptions {
                 settings,
                 worldCache,
                 keepsData,
-                landClaimsJar);
+                landClaimsJar,
+                previousRelease);
     }
 }

@@ -1,6 +1,5 @@
 package dev.wildhearth.cli.cluster;
 
-import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.ClusterVersions;
@@ -12,64 +11,45 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.operations.VersionStatus;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** Keeps no state: each node's status tells whether it has been moved, so an interrupted command can be repeated. */
 @Command(
         name = "upgrade",
         description =
                 "Moves this machine's nodes, one at a time, to the release that runs this command. Until `cluster finalize`, that may be the previous one.")
-final class UpgradeCommand implements Runnable {
+final class UpgradeCommand extends RollingCommand {
     /** A node that does not serve would block its peers' turns. A leader hands over only once if it is last. */
     private static final Comparator<NodeStatus> RESTART_ORDER = Comparator.<NodeStatus, Boolean>comparing(
                     status -> status.state().isSettled())
             .thenComparing(status -> status.id().role())
             .thenComparing(NodeStatus::leader);
 
-    @Mixin
-    private final DirectoryOption directoryOption = new DirectoryOption();
-
-    @Mixin
-    private final NodeSelection selection = new NodeSelection();
-
-    @Option(
-            names = "--timeout",
-            paramLabel = "DURATION",
-            defaultValue = "5m",
-            description = "How long to wait at each node.")
-    private Duration timeout = Duration.ZERO;
-
     @Override
-    public void run() {
-        PrintWriter output = directoryOption.getOutput();
-        try (Cluster cluster = directoryOption.openCluster()) {
-            var restart = new RollingRestart(cluster, timeout);
-            List<NodeId> nodeIds = restart.selectNodes(selection);
-            PluginCheck.requireLoadableDeployments(
-                    cluster.getDirectory(),
-                    nodeIds.stream().filter(id -> id.role() == Role.WORKER).toList());
-            // Refused nodes serve nobody, and two of one role would wait for each other's turn.
-            cluster.stopNodes(fetchVersions(cluster).listRefusedNodes().stream()
-                    .filter(nodeIds::contains)
-                    .toList());
-            // An interrupted command may have left a node stopped. Starting it needs no turn.
-            cluster.startNodes(nodeIds);
-            cluster.waitUntilStarted(nodeIds, timeout);
-            for (NodeStatus status : cluster.fetchStatuses(nodeIds).stream()
-                    .sorted(RESTART_ORDER)
-                    .toList()) {
-                moveNode(restart, status.id());
-            }
-            restartConsole(new ConsoleProcess(cluster.getDirectory()));
-            output.printf("%d nodes run release %s.%n", nodeIds.size(), Release.CURRENT.name());
-            fetchVersions(cluster).describePendingStep().ifPresent(step -> output.println("Next: " + step));
+    void restartNodes(RollingRestart restart, List<NodeId> nodeIds) {
+        Cluster cluster = restart.cluster();
+        PluginCheck.requireLoadableDeployments(
+                cluster.getDirectory(),
+                nodeIds.stream().filter(id -> id.role() == Role.WORKER).toList());
+        // Refused nodes serve nobody, and two of one role would wait for each other's turn.
+        cluster.stopNodes(fetchVersions(cluster).listRefusedNodes().stream()
+                .filter(nodeIds::contains)
+                .toList());
+        // An interrupted command may have left a node stopped. Starting it needs no turn.
+        cluster.startNodes(nodeIds);
+        cluster.waitUntilStarted(nodeIds, restart.timeout());
+        for (NodeStatus status :
+                cluster.fetchStatuses(nodeIds).stream().sorted(RESTART_ORDER).toList()) {
+            moveNode(restart, status.id());
         }
+        restartConsole(new ConsoleProcess(cluster.getDirectory()));
+        getOutput().printf("%d nodes run release %s.%n", nodeIds.size(), Release.CURRENT.name());
+        fetchVersions(cluster)
+                .describePendingStep()
+                .ifPresent(step -> getOutput().println("Next: " + step));
     }
 
     private static ClusterVersions fetchVersions(Cluster cluster) {
@@ -79,7 +59,7 @@ final class UpgradeCommand implements Runnable {
     private void moveNode(RollingRestart restart, NodeId nodeId) {
         Cluster cluster = restart.cluster();
         if (runsOwnBuild(waitForAnswer(cluster, nodeId))) {
-            cluster.waitUntilServing(List.of(nodeId), timeout);
+            cluster.waitUntilServing(List.of(nodeId), restart.timeout());
             return;
         }
         restart.restartNode(nodeId);
@@ -94,7 +74,7 @@ final class UpgradeCommand implements Runnable {
                                             .orElse("unknown"),
                                     VersionStatus.LIBRARY_DIRECTORY));
         }
-        directoryOption.getOutput().printf("Moved %s.%n", nodeId);
+        getOutput().printf("Moved %s.%n", nodeId);
     }
 
     /** Gives a starting node some time. One that stays silent is restarted, since its build is unknown. */
@@ -113,7 +93,7 @@ final class UpgradeCommand implements Runnable {
     private void restartConsole(ConsoleProcess console) {
         console.findAddress().filter(_ -> console.isRunning()).ifPresent(address -> {
             console.stopProcess();
-            directoryOption.getOutput().println("Console: " + console.startInBackground(address.getPort()));
+            getOutput().println("Console: " + console.startInBackground(address.getPort()));
         });
     }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param settings YAML values by dotted path in the cluster file, such as {@code gateway.routing}
  * @param worldCache a directory in which generated worlds are kept for later runs
  * @param landClaimsJar the example plug-in with which the set-up claims chunks
+ * @param previousRelease the release with which the nodes start; see {@link Installation#unpackRelease}
  */
 public record ClusterOptions(
         int replicaCount,
@@ -27,7 +28,8 @@ public record ClusterOptions(
         Map<String, String> settings,
         Optional<Path> worldCache,
         boolean keepsData,
-        Optional<Path> landClaimsJar) {
+        Optional<Path> landClaimsJar,
+        Optional<Path> previousRelease) {
     private static final int MIN_COPY_COUNT = 3;
     private static final int WORKERS_PER_CHUNK_STORE = 4;
 
@@ -35,7 +37,8 @@ public record ClusterOptions(
     private static final long LEASE_JOURNAL_BYTES = 2L << 30;
 
     public static ClusterOptions createDefaults(int basePort, Map<String, String> settings) {
-        return new ClusterOptions(0, 0, 0, 0, 0, basePort, settings, Optional.empty(), false, Optional.empty());
+        return new ClusterOptions(
+                0, 0, 0, 0, 0, basePort, settings, Optional.empty(), false, Optional.empty(), Optional.empty());
     }
 
     public Optional<Integer> findServerCoreLimit(Scenario scenario) {

@@ -29,9 +29,9 @@ public record NodeRestarter(Cluster cluster, RunLog log, boolean awaitsOperator)
     }
 
     /** Restarts every node that caches chunks, and evicts the local ones' files from the page cache. */
-    public void emptyCaches() {
+    public void emptyCaches(NodeStarter starter) {
         log.printProgress("Restarting chunk stores, workers and gateways to empty their caches");
-        restartNodes("world.initial_cache_state", CACHING_ROLES, localNodes -> {
+        restartNodes("world.initial_cache_state", CACHING_ROLES, starter, localNodes -> {
             cluster.stopNodes(localNodes);
             Parallel.runForEach(localNodes, nodeId -> {
                 if (!DataFiles.evictFromPageCache(cluster.getDirectory().getDataDirectory(nodeId))) {
@@ -44,10 +44,11 @@ public record NodeRestarter(Cluster cluster, RunLog log, boolean awaitsOperator)
     /** Kills and restarts the nodes of {@code roles}, so that the audit reads only what reached the disks. */
     public void crashAndRestart(Set<Role> roles) {
         log.printProgress("Killing and restarting storage for the audit");
-        restartNodes("pass_criteria.invariants", roles, cluster::killNodes);
+        restartNodes("pass_criteria.invariants", roles, NodeStarter.CURRENT, cluster::killNodes);
     }
 
-    private void restartNodes(String field, Set<Role> roles, Consumer<List<NodeId>> stopLocalNodes) {
+    private void restartNodes(
+            String field, Set<Role> roles, NodeStarter starter, Consumer<List<NodeId>> stopLocalNodes) {
         List<NodeId> nodeIds = roles.stream()
                 .flatMap(role -> cluster.getConfig().getNodes(role).stream())
                 .toList();
@@ -62,7 +63,7 @@ public record NodeRestarter(Cluster cluster, RunLog log, boolean awaitsOperator)
             return;
         }
         stopLocalNodes.accept(localNodes);
-        cluster.startNodes(localNodes);
+        starter.startNodes(cluster, localNodes);
         cluster.waitUntilServing(nodeIds, SERVING_TIMEOUT);
     }
 

@@ -5,6 +5,7 @@ import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -24,9 +25,11 @@ public final class TemporaryCluster implements AutoCloseable {
     private final Path logDirectory;
     private final ClusterOptions options;
     private final RunLog log;
+    private final NodeStarter starter;
     private boolean isClosed;
 
-    public TemporaryCluster(Path root, Path logDirectory, ClusterOptions options, RunLog log) {
+    public TemporaryCluster(Path root, Path logDirectory, ClusterOptions options, NodeStarter starter, RunLog log) {
+        this.starter = starter;
         this.root = root;
         this.logDirectory = logDirectory;
         this.options = options;
@@ -51,7 +54,8 @@ public final class TemporaryCluster implements AutoCloseable {
             directory.saveConfig(spec.createConfig(directory.getConfigFile()).withSection(WorldSection.NAME, world));
             startNodes();
         } else {
-            ClusterInitializer.initializeCluster(root, spec);
+            ClusterInitializer.initializeCluster(
+                    root, spec.createConfig(cluster.getDirectory().getConfigFile()), getClusterVersion());
             startNodes();
             generation.generateWorld(cluster, log);
             cacheEntry.ifPresent(this::saveToCache);
@@ -83,7 +87,15 @@ public final class TemporaryCluster implements AutoCloseable {
                         jar -> DurableFiles.copyFile(jar, installedJar),
                         () -> DurableFiles.deleteRecursively(installedJar));
         log.printProgress("Starting %d nodes".formatted(cluster.getLocalNodes().size()));
-        NodeRestarter.startAndAwait(cluster, cluster.getLocalNodes());
+        starter.startNodes(cluster, cluster.getLocalNodes());
+        cluster.waitUntilServing(cluster.getLocalNodes(), NodeRestarter.SERVING_TIMEOUT);
+    }
+
+    /** A release's lowest cluster version is the previous release's highest. */
+    private int getClusterVersion() {
+        return options.previousRelease().isPresent()
+                ? Release.CURRENT.minClusterVersion()
+                : Release.CURRENT.maxClusterVersion();
     }
 
     private void saveToCache(Path cacheEntry) {
@@ -96,13 +108,14 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** An entry is a whole stopped cluster, so it depends on the nodes as well as on the world. */
-    private static String computeCacheKey(ClusterSpec spec, WorldGeneration generation) {
+    private String computeCacheKey(ClusterSpec spec, WorldGeneration generation) {
         List<Object> inputs = List.of(
                 spec.replicaCount(),
                 spec.chunkStoreCount(),
                 spec.workerCount(),
                 spec.gatewayCount(),
                 spec.zoneCount(),
+                getClusterVersion(),
                 String.valueOf(spec.sections().get(WorldSection.NAME)),
                 generation);
         return "world-" + UUID.nameUUIDFromBytes(inputs.toString().getBytes(StandardCharsets.UTF_8));

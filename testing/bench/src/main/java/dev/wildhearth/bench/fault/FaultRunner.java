@@ -2,6 +2,7 @@ package dev.wildhearth.bench.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.bench.cluster.Installation;
 import dev.wildhearth.bench.cluster.NodeRestarter;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.cluster.RunLog;
@@ -20,9 +21,11 @@ import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
 import dev.wildhearth.runtime.fault.TestingSettings;
+import dev.wildhearth.runtime.operations.VersionStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,7 +65,8 @@ public final class FaultRunner implements TargetSelector.ClusterView {
     public static boolean needsFaultInjection(Fault fault) {
         return switch (fault.type()) {
             case POWER_LOSS, DISK_FULL, SLOW_DISK, WALL_CLOCK_STEP, PARTITION, SLOW_NETWORK -> true;
-            case KILL, PAUSE, DISK_LOSS, DISK_ROLLBACK, DISK_CORRUPTION, ROLLING_RESTART, CPU_THROTTLE -> false;
+            case KILL, PAUSE, DISK_LOSS, DISK_ROLLBACK, DISK_CORRUPTION, ROLLING_RESTART, CPU_THROTTLE, UPGRADE ->
+                false;
         };
     }
 
@@ -185,8 +189,37 @@ public final class FaultRunner implements TargetSelector.ClusterView {
             log.addUnsupported(description + " needs testing.fault_injection in the cluster file");
         } else if (fault.type() == Fault.Type.ROLLING_RESTART) {
             restartInBatches(fault, targets, start);
+        } else if (fault.type() == Fault.Type.UPGRADE) {
+            upgradeCluster(fault, targets, start);
         } else {
             injectAndRevert(fault, targets, start);
+        }
+    }
+
+    /** Moves the nodes to this build, and finalizes after the fault's duration. */
+    private void upgradeCluster(Fault fault, List<NodeId> targets, RunStart start) {
+        if (cluster.fetchStatuses(targets).stream()
+                .allMatch(status ->
+                        status.versionStatus().filter(VersionStatus::isOwnBuild).isPresent())) {
+            log.addUnsupported("faults: type=upgrade finds no node of another build");
+            return;
+        }
+        double startSeconds = start.getElapsedSeconds();
+        log.printProgress("Upgrading %d nodes".formatted(targets.size()));
+        Installation.CURRENT.runCommand(cluster, "cluster", "upgrade");
+        start.sleepUntil(start.getElapsedSeconds() + fault.durationSeconds());
+        Installation.CURRENT.runCommand(cluster, "cluster", "finalize");
+        double endSeconds = start.getElapsedSeconds();
+        log.printProgress("Upgraded and finalized: duration_s=%d cluster_version=%d"
+                .formatted(Math.round(endSeconds - startSeconds), Release.CURRENT.maxClusterVersion()));
+        events.add(new FaultEvent(
+                Names.formatName(fault.type()),
+                targets.stream().map(NodeId::toString).toList(),
+                startSeconds,
+                endSeconds,
+                null));
+        if (endSeconds > runSeconds) {
+            log.addUnsupported("faults: the last phase ended before the upgrade: end_s=" + Math.round(endSeconds));
         }
     }
 

@@ -88,6 +88,7 @@ final class NodeFaults {
             case PARTITION -> cutLinks(fault, targets);
             case SLOW_NETWORK -> delaySends(toDuration(fault.delayMillis()));
             case CPU_THROTTLE -> throttleProcess(fault.dutyCycle());
+            case UPGRADE -> throw new IllegalArgumentException("an upgrade applies to the whole cluster");
         };
         return () -> {
             synchronized (this) {

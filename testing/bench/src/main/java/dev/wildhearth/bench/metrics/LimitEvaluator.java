@@ -120,6 +120,10 @@ public record LimitEvaluator(Measurements measurements) {
                 .filterSegments(segment -> measurements.getRun().faults().stream()
                         .noneMatch(fault -> segment.startSeconds() >= fault.startSeconds()
                                 && segment.startSeconds() < fault.startSeconds() + limit.excludeAfterFaultSeconds()))
+                .filterSegments(segment -> !limit.isOnlyDuringFaults()
+                        || measurements.getRun().faults().stream()
+                                .anyMatch(fault -> segment.startSeconds() >= fault.startSeconds()
+                                        && segment.startSeconds() < fault.endSeconds()))
                 .filterClasses(sampleClass -> sampleClass.matchesFilters(limit));
     }
 

@@ -23,7 +23,7 @@ record Segment(
         double endSeconds,
         Map<SampleClass, Aggregate> aggregates,
         LongSet readChunkIds) {
-    /** Splits a run at each quarter of a phase, and at both ends of each interval that a limit excludes. */
+    /** Splits a run at each quarter of a phase, and at both ends of each interval that a limit selects or excludes. */
     static NavigableMap<Double, Segment> splitRun(Scenario scenario, List<FaultEvent> faults) {
         var boundaries = new TreeSet<>(List.of(scenario.getDurationSeconds()));
         for (Phase phase : scenario.phases()) {
@@ -31,6 +31,9 @@ record Segment(
                     .forEach(quarter -> boundaries.add(phase.startSeconds() + phase.durationSeconds() * quarter / 4));
         }
         for (Limit limit : scenario.limits()) {
+            if (limit.isOnlyDuringFaults()) {
+                faults.forEach(fault -> boundaries.addAll(List.of(fault.startSeconds(), fault.endSeconds())));
+            }
             if (limit.excludeAfterFaultSeconds() > 0) {
                 faults.forEach(fault -> boundaries.addAll(
                         List.of(fault.startSeconds(), fault.startSeconds() + limit.excludeAfterFaultSeconds())));

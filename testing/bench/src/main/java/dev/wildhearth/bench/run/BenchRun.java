@@ -3,7 +3,9 @@ package dev.wildhearth.bench.run;
 import dev.wildhearth.bench.audit.ClusterAudit;
 import dev.wildhearth.bench.bot.ShardCredentials;
 import dev.wildhearth.bench.cluster.CpuAllocation;
+import dev.wildhearth.bench.cluster.Installation;
 import dev.wildhearth.bench.cluster.NodeRestarter;
+import dev.wildhearth.bench.cluster.NodeStarter;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.cluster.RunLog;
 import dev.wildhearth.bench.cluster.ServerMonitor;
@@ -32,6 +34,7 @@ import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -65,6 +68,7 @@ public final class BenchRun {
     private final Path historyDirectory;
     private final List<Fault> timedFaults;
     private final List<Fault> randomFaults;
+    private NodeStarter initialStarter = NodeStarter.CURRENT;
 
     public BenchRun(BenchOptions options, RunLog log) {
         this.options = options;
@@ -85,6 +89,11 @@ public final class BenchRun {
         randomFaults = options.randomFaultSeed()
                 .map(seed -> RandomFaults.drawFaults(seed, scenario))
                 .orElse(List.of());
+        boolean hasUpgrade = timedFaults.stream().anyMatch(fault -> fault.type() == Fault.Type.UPGRADE);
+        if (options.runningCluster().isEmpty()
+                && hasUpgrade != options.cluster().previousRelease().isPresent()) {
+            throw new ConfigurationException("--previous-release and a fault of type upgrade require each other");
+        }
     }
 
     /** Runs the scenario and writes its reports. {@code script} plays alongside the bots from the first phase. */
@@ -122,8 +131,17 @@ public final class BenchRun {
         }
         ClusterSpec spec = options.cluster()
                 .createSpec(scenario, cpus, listAllFaults().stream().anyMatch(FaultRunner::needsFaultInjection));
+        Path releaseDirectory = options.output().getPreviousReleaseDirectory();
+        options.cluster()
+                .previousRelease()
+                .ifPresent(release -> initialStarter =
+                        NodeStarter.createForRelease(Installation.unpackRelease(release, releaseDirectory)));
         try (var temporary = new TemporaryCluster(
-                options.output().getClusterDirectory(), options.output().getLogDirectory(), options.cluster(), log)) {
+                options.output().getClusterDirectory(),
+                options.output().getLogDirectory(),
+                options.cluster(),
+                initialStarter,
+                log)) {
             options.output().prepareForRun();
             Cluster cluster = temporary.startWithWorld(spec, generation);
             new DeploymentCheck(scenario, cluster, log).checkDeployment();
@@ -144,7 +162,7 @@ public final class BenchRun {
         }
         setup.stockWorld();
         if (scenario.world().isCacheCold()) {
-            createRestarter(cluster).emptyCaches();
+            createRestarter(cluster).emptyCaches(initialStarter);
         }
     }
 

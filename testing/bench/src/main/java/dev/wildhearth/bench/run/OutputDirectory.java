@@ -43,6 +43,10 @@ public record OutputDirectory(Path root) {
         return root.resolve("bench-cluster");
     }
 
+    Path getPreviousReleaseDirectory() {
+        return root.resolve("previous-release");
+    }
+
     Path getDigestCacheFile() {
         return getLogDirectory().resolve("terrain-digests.cache");
     }

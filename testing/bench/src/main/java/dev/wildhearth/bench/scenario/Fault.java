@@ -43,7 +43,8 @@ public record Fault(
         PARTITION,
         ROLLING_RESTART,
         SLOW_NETWORK,
-        CPU_THROTTLE;
+        CPU_THROTTLE,
+        UPGRADE;
 
         public boolean losesData() {
             return this == DISK_LOSS || this == DISK_ROLLBACK || this == DISK_CORRUPTION;

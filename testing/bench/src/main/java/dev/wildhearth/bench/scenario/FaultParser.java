@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 /** Parses the {@code faults} section. */
 record FaultParser(List<Phase> phases) {
     private static final String STORAGE = "storage";
+    private static final Fault.Target ALL_NODES =
+            new Fault.Target(Fault.SERVER_ROLES, Integer.MAX_VALUE, Fault.Selection.ALL);
 
     /** Returns the faults in order of their start times. */
     List<Fault> parseFaults(Field field) {
@@ -30,12 +32,14 @@ record FaultParser(List<Phase> phases) {
         Fault.Type type = field.getChild("type").readEnum(Fault.Type.class);
         boolean isPartition = type == Fault.Type.PARTITION;
         boolean isRollingRestart = type == Fault.Type.ROLLING_RESTART;
+        boolean isUpgrade = type == Fault.Type.UPGRADE;
         return new Fault(
                 type,
                 startSeconds,
-                field.getChild("duration_s").readNonNegative(isRollingRestart ? 0 : Double.POSITIVE_INFINITY),
+                field.getChild("duration_s")
+                        .readNonNegative(isRollingRestart || isUpgrade ? 0 : Double.POSITIVE_INFINITY),
                 field.getChild("await_repair").readBoolean(false),
-                parseTarget(field.getChild("target"), isRollingRestart),
+                isUpgrade ? ALL_NODES : parseTarget(field.getChild("target"), isRollingRestart),
                 type == Fault.Type.DISK_CORRUPTION
                         ? field.getChild("damage").readEnum(Fault.Damage.class)
                         : Fault.Damage.FLIP_BYTES,

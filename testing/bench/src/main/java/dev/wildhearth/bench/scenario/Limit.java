@@ -13,6 +13,7 @@ public record Limit(
         List<String> actions,
         List<Dimension> per,
         double excludeAfterFaultSeconds,
+        boolean isOnlyDuringFaults,
         Optional<String> referencePhase) {
     public enum Dimension {
         PHASE,
@@ -32,6 +33,7 @@ public record Limit(
                 List.of(),
                 List.of(per),
                 0,
+                false,
                 Optional.empty());
     }
 }

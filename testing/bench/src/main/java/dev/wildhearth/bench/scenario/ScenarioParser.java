@@ -178,6 +178,7 @@ final class ScenarioParser {
                 parseNames(field.getChild("actions"), actionNames),
                 field.getChild("per").readList(dimension -> dimension.readEnum(Limit.Dimension.class)),
                 field.getChild("exclude_after_fault_s").readNonNegative(0),
+                field.getChild("during_faults").readBoolean(false),
                 field.getChild("reference_phase").readOptional(phase -> phase.readName(phaseNames)));
     }
 

@@ -130,6 +130,16 @@ class ReportTest {
     }
 
     @Test
+    void selectsOnlyTheTimeDuringFaults() throws IOException {
+        faults.add(new FaultEvent("upgrade", List.of("worker-0"), 12.5, 14.5, null));
+        addEdit(12.4, 300, 0, Outcome.SAVED);
+        addEdit(14.4, 2, 0, Outcome.SAVED);
+        addEdit(14.6, 300, 0, Outcome.SAVED);
+
+        assertThat(computeValue("ack_max_ms, during_faults: true")).isEqualTo(2);
+    }
+
+    @Test
     void countsMissedStepsOfReplacedWorkerAtStartOfItsFault() throws IOException {
         String metric = "failed_fraction, actions: [machine_step]";
         faults.add(new FaultEvent("partition", List.of("worker-0"), 12, 20, null));

@@ -27,6 +27,7 @@ class ScenarioParserTest {
         "standard,12000,12000",
         "crowd,12000,12000",
         "faults,12000,12000",
+        "upgrade,12000,12000",
         "tenfold,24000,120000",
         "dense,24000,24000",
         "overload,2000,2000",

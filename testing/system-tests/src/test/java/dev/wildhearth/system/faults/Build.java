@@ -2,8 +2,8 @@ package dev.wildhearth.system.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.bench.cluster.Installation;
 import dev.wildhearth.cli.Main;
-import dev.wildhearth.launcher.JavaCommand;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.system.CommandResult;
 import java.io.File;
@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -24,8 +23,6 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 
 /** An installation of one release, whose commands run as separate processes. */
 record Build(String classPath) {
@@ -33,24 +30,11 @@ record Build(String classPath) {
     private static final String RANGE_RESOURCE = "dev/wildhearth/runtime/release.properties";
 
     /** Returns the jars that {@code testing/freeze-release.sh} has saved, with this build's third-party libraries. */
-    static Optional<Build> findPreviousRelease(Path directory) throws IOException {
-        if (Files.notExists(RELEASED_JARS)) {
-            return Optional.empty();
-        }
-        var entries = new ArrayList<String>();
-        try (var archive = new ZipFile(RELEASED_JARS.toFile())) {
-            for (ZipEntry entry : Collections.list(archive.entries())) {
-                Path jar = Files.createDirectories(directory).resolve(entry.getName());
-                Files.copy(archive.getInputStream(entry), jar);
-                entries.add(jar.toString());
-            }
-        }
-        new Build(System.getProperty("java.class.path"))
-                .streamEntries()
-                .filter(entry -> Files.isRegularFile(entry)
-                        && !entry.getFileName().toString().startsWith("wildhearth-"))
-                .forEach(entry -> entries.add(entry.toString()));
-        return Optional.of(new Build(String.join(File.pathSeparator, entries)));
+    static Optional<Build> findPreviousRelease(Path directory) {
+        return Optional.of(RELEASED_JARS)
+                .filter(Files::exists)
+                .map(jars ->
+                        new Build(Installation.unpackRelease(jars, directory).classPath()));
     }
 
     int readMaxClusterVersion() throws IOException {
@@ -95,9 +79,7 @@ record Build(String classPath) {
     }
 
     Process startMain(Class<?> mainClass, Path outputFile, List<String> arguments) {
-        List<String> command = JavaCommand.createPrefix("");
-        command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx1g"));
-        command.addAll(List.of("-cp", classPath, mainClass.getName()));
+        List<String> command = new Installation(classPath).createCommand(mainClass.getName());
         command.addAll(arguments);
         try {
             return new ProcessBuilder(command)
