@@ -10,6 +10,7 @@ import dev.wildhearth.world.FencingToken;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -30,7 +31,7 @@ record AdminHandler(
                 respondAsLeader(_ -> new LockAdminProtocol.SessionList(
                         summarizeSessions(context.state().sessions.getSessions())));
             case LockAdminProtocol.ListBusiestAreas list ->
-                respondAsLeader(term -> term.placement.getBusiestAreas(list.limit()));
+                runAsLeader(term -> term.planning.requestBusiestAreas(list.limit(), connection::send));
             case LockAdminProtocol.ReadWorldTime _ ->
                 respondAsLeader(term -> new LockAdminProtocol.WorldTime(term.worldClock.estimateMillis()));
             case LockAdminProtocol.ReadJournal read -> context.journal().readPage(read, connection::send);
@@ -41,10 +42,14 @@ record AdminHandler(
     public void onClose() {}
 
     private void respondAsLeader(Function<LeadershipTerm, Response> query) {
+        runAsLeader(term -> connection.send(query.apply(term)));
+    }
+
+    private void runAsLeader(Consumer<LeadershipTerm> task) {
         currentTerm
                 .get()
                 .ifPresentOrElse(
-                        term -> context.replica().confirmLeadership(() -> connection.send(query.apply(term))),
+                        term -> context.replica().confirmLeadership(() -> task.accept(term)),
                         () -> connection.send(new LockAdminProtocol.Refused("not the leader")));
     }
 

@@ -10,6 +10,7 @@ final class LeadershipTerm {
     private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMillis(50);
     private static final Duration DEFERRED_SEND_INTERVAL = Duration.ofMillis(100);
 
+    final PlanningService planning;
     final PlacementService placement;
     final WorldClockService worldClock;
     final SessionService sessions;
@@ -23,25 +24,27 @@ final class LeadershipTerm {
         this.context = context;
         context.proposeCommand(
                 new LockCommand.StartIncarnation(context.node().random().nextLong()));
-        placement = new PlacementService(context);
+        planning = new PlanningService(context);
+        placement = new PlacementService(context, planning);
         worldClock = new WorldClockService(context);
-        sessions = new SessionService(context, placement, worldClock);
-        leases = new LeaseService(context, placement);
-        observers = List.of(placement, worldClock, sessions, leases, context.metrics());
+        sessions = new SessionService(context, planning, worldClock);
+        leases = new LeaseService(context, planning);
+        observers = List.of(planning, placement, worldClock, sessions, leases, context.metrics());
         observers.forEach(context.state()::addObserver);
         EventLoop loop = context.node().loop();
         timers = List.of(
                 // A new world gets its regions before its first session.
-                loop.schedule(Duration.ZERO, placement::planPlacement),
+                loop.schedule(Duration.ZERO, planning::startPlan),
                 loop.scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::removeExpiredState),
                 loop.scheduleRepeating(EXPIRY_CHECK_INTERVAL, worldClock::recordTimeIfDue),
                 loop.scheduleRepeating(DEFERRED_SEND_INTERVAL, leases::sendDeferredProgress),
-                loop.scheduleRepeating(PlacementPlanner.PLAN_INTERVAL, placement::planPlacement));
+                loop.scheduleRepeating(PlacementPlanner.PLAN_INTERVAL, planning::startPlan));
     }
 
     void close() {
         timers.forEach(EventLoop.Timer::cancel);
         observers.forEach(context.state()::removeObserver);
+        planning.close();
         leases.discardQueuedBatches();
     }
 

@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.lock.LeaseProtocol;
 import dev.wildhearth.cluster.lock.LeaseProtocol.EventBatch;
 import dev.wildhearth.cluster.lock.LeaseProtocol.RequestBatch;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.lock.planner.PlanInput;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Pacer;
@@ -41,7 +42,7 @@ final class LeaseService implements LockState.Observer {
     private static final int MAX_UNACKNOWLEDGED_BATCHES = LeaseProtocol.MAX_UNAPPLIED_BATCHES / 4;
 
     private final ReplicaContext context;
-    private final PlacementService placement;
+    private final PlanningService planning;
     private final Pacer proposalPacer;
     private final ImageRelay images = new ImageRelay();
 
@@ -53,9 +54,9 @@ final class LeaseService implements LockState.Observer {
 
     private int uncommittedRequestCount;
 
-    LeaseService(ReplicaContext context, PlacementService placement) {
+    LeaseService(ReplicaContext context, PlanningService planning) {
         this.context = context;
-        this.placement = placement;
+        this.planning = planning;
         proposalPacer = new Pacer(context.node().loop(), Duration.ZERO, this::proposeBatches);
     }
 
@@ -186,7 +187,9 @@ final class LeaseService implements LockState.Observer {
                     requests.images().forEach(images::addImage);
                     queueBatch(requests.batch());
                 }
-                case LeaseProtocol.ReportLoad load -> placement.recordLoad(connection.getPeer(), load.report());
+                case LeaseProtocol.ReportLoad load ->
+                    planning.recordInput(
+                            new PlanInput.WorkerLoad(connection.getPeer(), load.report(), context.getMonotonicNanos()));
             }
         }
 

@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.lock.LeaseProtocol;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
 import dev.wildhearth.cluster.lock.ProbeProtocol;
 import dev.wildhearth.cluster.lock.SessionProtocol;
+import dev.wildhearth.cluster.placement.AreaOverride;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.consensus.Replica;
@@ -15,6 +16,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** One replica of the lock service, which keeps sessions, leases, fencing tokens and the placement. */
 public final class LockServer implements Server {
@@ -36,7 +38,15 @@ public final class LockServer implements Server {
         var state = new LockState(world, journal);
         Replica replica = DecisionMonitor.startReplica(
                 node, replicaFactory, new JournaledStateMachine(state, journal), new LeadershipListener());
-        context = new ReplicaContext(node, world, settings, state, replica, journal, metrics);
+        context = new ReplicaContext(
+                node,
+                world,
+                settings,
+                state,
+                replica,
+                journal,
+                metrics,
+                node.loop().createBackgroundExecutor("planner"));
 
         sessionEndpoint = new LeaderEndpoint<>(node, replica, SessionProtocol.PROTOCOL);
         leaseEndpoint = new LeaderEndpoint<>(node, replica, LeaseProtocol.PROTOCOL);
@@ -62,6 +72,17 @@ public final class LockServer implements Server {
     /** Returns the latest rollout that this replica has applied. */
     public PluginRollout getRollout() {
         return context.state().getRollout();
+    }
+
+    /**
+     * Passes the planner's overrides to {@code onResult}, and the replicated ones. They are equal unless a plan is
+     * uncommitted. The replica must lead.
+     */
+    void requestOverrides(BiConsumer<List<AreaOverride>, List<AreaOverride>> onResult) {
+        term.orElseThrow()
+                .planning
+                .requestOverrides(overrides ->
+                        onResult.accept(overrides, context.state().placement.getOverrides()));
     }
 
     @Override
@@ -96,7 +117,7 @@ public final class LockServer implements Server {
 
     @Override
     public boolean isBacklogShared() {
-        return term.filter(current -> current.placement.isBacklogShared()).isPresent();
+        return term.filter(current -> current.planning.isBacklogShared()).isPresent();
     }
 
     @Override

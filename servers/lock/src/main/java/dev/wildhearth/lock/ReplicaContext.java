@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.consensus.Replica;
+import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.WorldSettings;
 import java.util.List;
@@ -14,7 +15,8 @@ record ReplicaContext(
         LockState state,
         Replica replica,
         LeaseJournal journal,
-        LockMetrics metrics) {
+        LockMetrics metrics,
+        BlockingExecutor plannerExecutor) {
     void proposeCommand(LockCommand command) {
         replica.propose(LockCommand.Proposal.CODEC.encode(
                 new LockCommand.Proposal(node.loop().getWallClockMillis(), command)));

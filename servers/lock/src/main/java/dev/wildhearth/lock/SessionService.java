@@ -26,7 +26,7 @@ final class SessionService implements LockState.Observer {
     private final ReplicaContext context;
     private final SessionTable sessions;
     private final SessionDeadlines deadlines;
-    private final PlacementService placement;
+    private final PlanningService planning;
     private final WorldClockService worldClock;
     private final DeadlineClockService deadlineClock;
     private final Set<Client> clients = new LinkedHashSet<>();
@@ -34,9 +34,9 @@ final class SessionService implements LockState.Observer {
     /** The renewals that wait for the reset of their session's silence. */
     private final Map<SessionId, List<Runnable>> deferredRenewals = new HashMap<>();
 
-    SessionService(ReplicaContext context, PlacementService placement, WorldClockService worldClock) {
+    SessionService(ReplicaContext context, PlanningService planning, WorldClockService worldClock) {
         this.context = context;
-        this.placement = placement;
+        this.planning = planning;
         this.worldClock = worldClock;
         deadlineClock = new DeadlineClockService(context, worldClock);
         sessions = context.state().sessions;
@@ -176,7 +176,7 @@ final class SessionService implements LockState.Observer {
                                 open.isFirstSession(),
                                 open.isDraining(),
                                 Math.toIntExact(context.settings().sessionTerm().toMillis()),
-                                placement.getInitialShare()));
+                                planning.getInitialShare()));
                     }
                 }
                 case SessionProtocol.Renew renew -> {

@@ -1,9 +1,11 @@
 package dev.wildhearth.lock;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LeaseJournalEntry;
 import dev.wildhearth.cluster.lock.LockAdminClient;
+import dev.wildhearth.cluster.placement.AreaOverride;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.consensus.ConsensusSettings;
 import dev.wildhearth.consensus.RaftReplicaFactory;
@@ -44,6 +46,7 @@ final class LockCluster {
     final List<RecordingWorker> workers = new ArrayList<>();
     final PlacementClient placement;
     final LockAdminClient admin;
+    final PlannerDelay plannerDelay = new PlannerDelay();
     private final Map<NodeId, LockServer> servers = new HashMap<>();
     private final WorldSettings world;
     private final LockSettings settings;
@@ -80,7 +83,7 @@ final class LockCluster {
     }
 
     void startReplica(SimulatedNode replica) {
-        NodeContext context = replica.start();
+        NodeContext context = plannerDelay.wrapContext(replica.start());
         servers.put(
                 replica.getId(),
                 new LockServer(
@@ -128,6 +131,16 @@ final class LockCluster {
         var entries = new ArrayList<LeaseJournalEntry>();
         awaitResult(admin.readJournal(replica.getId(), entries::add));
         return entries;
+    }
+
+    /** Asserts that the leader's planner and the replicated table have the same overrides, and returns them. */
+    List<AreaOverride> assertPlannerMatchesReplicatedState() {
+        var result = new CompletableFuture<List<AreaOverride>>();
+        requireNonNull(servers.get(awaitLeader().getId())).requestOverrides((planned, replicated) -> {
+            assertThat(planned).containsExactlyInAnyOrderElementsOf(replicated);
+            result.complete(replicated);
+        });
+        return awaitResult(result);
     }
 
     long sumMetric(String name) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LeaseEvent;
 import dev.wildhearth.cluster.lock.LeaseJournalEntry;
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.simulation.SimulatedNetwork;
 import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
@@ -66,12 +68,18 @@ class RandomFaultTest {
                         .getContext()
                         .loop()
                         .scheduleRepeating(Duration.ofMillis(10), () -> sendRandomRequest(worker));
+                cluster.getNode(worker)
+                        .getContext()
+                        .loop()
+                        .scheduleRepeating(Duration.ofMillis(500), () -> reportRandomLoad(worker));
             }
             for (int faultIndex = 0; faultIndex < 12; faultIndex++) {
                 double drift = isDriftBounded ? 0.05 : 0.5;
                 cluster.simulation
                         .getNodes()
                         .forEach(node -> node.getClock().setRate(random.nextBoolean() ? 1 - drift : 1 + drift));
+                cluster.plannerDelay.isEnabled = random.nextBoolean();
+                cluster.runMillis(300);
                 Runnable recovery = injectFault();
                 cluster.runMillis(random.nextInt(3500));
                 recovery.run();
@@ -81,6 +89,7 @@ class RandomFaultTest {
             network.setResetProbability(0);
             network.setDelaySpikes(0, Duration.ZERO);
             isAcquiring = false;
+            cluster.plannerDelay.isEnabled = false;
             cluster.runMillis(6000);
 
             assertThat(cluster.workers)
@@ -92,6 +101,7 @@ class RandomFaultTest {
                                     cluster.workers.get(session.worker().index()).leases)
                             .hasSize(session.leaseCount()));
             verifyJournals();
+            cluster.assertPlannerMatchesReplicatedState();
             return cluster.simulation.getTraceHash();
         }
 
@@ -104,6 +114,15 @@ class RandomFaultTest {
                 } else {
                     worker.acquireLease(resourceId);
                 }
+            }
+        }
+
+        private void reportRandomLoad(RecordingWorker worker) {
+            if (isAcquiring && worker.isOpen) {
+                var area = new AreaId(random.nextInt(512));
+                var link = new LoadReport.AreaLink(area, new AreaId(512 + random.nextInt(512)), 100);
+                worker.session.reportLoad(
+                        new LoadReport(500, 500, 0, false, List.of(new LoadReport.AreaLoad(area, 500)), List.of(link)));
             }
         }
 

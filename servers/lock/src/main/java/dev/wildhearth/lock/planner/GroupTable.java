@@ -166,12 +166,20 @@ final class GroupTable {
         for (AreaId area : changedAreas) {
             findGroup(area)
                     .ifPresentOrElse(
-                            group -> overrides.add(new AreaOverride(
-                                    area, group.id, group.slot, group.assignedWorker, hotAreas.contains(area))),
-                            () -> removedOverrides.add(area));
+                            group -> overrides.add(createOverride(area, group)), () -> removedOverrides.add(area));
         }
         changedAreas.clear();
         return new PlacementChange(overrides, removedOverrides, shares);
+    }
+
+    List<AreaOverride> listOverrides() {
+        return groupsByArea.entrySet().stream()
+                .map(entry -> createOverride(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private AreaOverride createOverride(AreaId area, AreaGroup group) {
+        return new AreaOverride(area, group.id, group.slot, group.assignedWorker, hotAreas.contains(area));
     }
 
     private void removeArea(AreaId area) {

@@ -113,6 +113,10 @@ public final class PlacementPlanner {
         return shares.getInitialShare(workerTable, listedWorkerCount, nowNanos);
     }
 
+    List<AreaOverride> listOverrides() {
+        return groups.listOverrides();
+    }
+
     public RateTable<AreaId> getAreaRates() {
         return statistics.areaRates();
     }

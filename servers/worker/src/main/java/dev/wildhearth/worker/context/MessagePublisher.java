@@ -16,7 +16,10 @@ import java.util.stream.Stream;
 
 /** Sends transient messages to all gateways. */
 public final class MessagePublisher implements MessageSink {
-    private static final Duration SEND_INTERVAL = Duration.ofMillis(10);
+    private static final Duration MIN_SEND_INTERVAL = Duration.ofMillis(10);
+
+    /** A gateway receives at most one batch in this time from all workers together, on average. */
+    private static final Duration SEND_INTERVAL_PER_WORKER = Duration.ofMillis(1);
 
     private final NodeContext context;
     private final Pacer pacer;
@@ -26,13 +29,14 @@ public final class MessagePublisher implements MessageSink {
 
     public MessagePublisher(NodeContext context) {
         this.context = context;
-        pacer = new Pacer(context.loop(), SEND_INTERVAL, this::sendPublications);
+        pacer = new Pacer(context.loop(), MIN_SEND_INTERVAL, this::sendPublications);
     }
 
     @Override
     public void publishMessages(ResourceId source, long commitPosition, List<TransientMessage> messages) {
         if (!messages.isEmpty()) {
             publications.add(new MessageProtocol.Publication(source, commitPosition, messages));
+            pacer.setMinInterval(computeSendInterval());
             pacer.requestRun();
         }
     }
@@ -44,6 +48,12 @@ public final class MessagePublisher implements MessageSink {
         }
         streamLinks().forEach(MessageLink::ensureConnected);
         return false;
+    }
+
+    private Duration computeSendInterval() {
+        Duration interval = SEND_INTERVAL_PER_WORKER.multipliedBy(
+                context.topology().getNodes(Role.WORKER).size());
+        return interval.compareTo(MIN_SEND_INTERVAL) > 0 ? interval : MIN_SEND_INTERVAL;
     }
 
     private void sendPublications() {
