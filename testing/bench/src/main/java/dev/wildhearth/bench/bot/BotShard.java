@@ -88,8 +88,9 @@ public final class BotShard {
                     () -> new BotFleet(
                             shard, population, loop, credentials.tokensByPlayerId(), history, samples::addSample));
             var _ = callOnLoop(loop, () -> TimeSlice.trySetDuration(TIME_SLICE));
+            long loginStartMillis = getReferenceMillis();
             logIn(loop, fleet);
-            summary = runPhases(loop, fleet, scenario.getDurationSeconds());
+            summary = runPhases(loop, fleet, scenario.getDurationSeconds(), loginStartMillis);
         }
         Json.MAPPER.writeValue(summaryFile.toFile(), summary);
         return summary;
@@ -109,7 +110,8 @@ public final class BotShard {
         }
     }
 
-    private ShardSummary runPhases(ClientLoop loop, BotFleet fleet, double durationSeconds) {
+    private ShardSummary runPhases(ClientLoop loop, BotFleet fleet, double durationSeconds, long loginStartMillis) {
+        long loginEndMillis = getReferenceMillis();
         clockOffsetNanos = control.measureClockOffsetNanos();
         long offsetMeasurementNanos = System.nanoTime();
         long startUnixMillis = control.awaitStartUnixMillis();
@@ -125,6 +127,10 @@ public final class BotShard {
                 timeout -> Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), timeout),
                 () -> callOnLoop(loop, fleet::countPendingEdits),
                 message -> loop.execute(() -> fleet.getRecorder().recordError(message)));
+        var milestones = new ShardSummary.Milestones(
+                (loginStartMillis - startUnixMillis) / 1e3,
+                (loginEndMillis - startUnixMillis) / 1e3,
+                (getReferenceMillis() - startUnixMillis) / 1e3);
         control.awaitDrain();
         double clockDriftRatio = (double) (control.measureClockOffsetNanos() - clockOffsetNanos)
                 / (System.nanoTime() - offsetMeasurementNanos);
@@ -144,7 +150,8 @@ public final class BotShard {
                     stealCores,
                     recorder.listUnsupported(),
                     recorder.listErrors(),
-                    recorder.getRejectionCounts());
+                    recorder.getRejectionCounts(),
+                    milestones);
         });
     }
 

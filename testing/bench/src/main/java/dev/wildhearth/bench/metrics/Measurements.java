@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,6 +41,7 @@ public final class Measurements {
     /** In the measured phases. */
     private final List<Sample.GatewayEdit> gatewayEdits = new ArrayList<>();
 
+    private final List<ShardTimes> shardTimes = new ArrayList<>();
     private final VisibilityMatcher visibility = new VisibilityMatcher();
     private final ChunkAvailability availability = new ChunkAvailability();
     private final Long2ObjectOpenHashMap<Sample.Edit> firstEditsByChunk = new Long2ObjectOpenHashMap<>();
@@ -63,7 +65,18 @@ public final class Measurements {
         var measurements = new Measurements(results.scenario(), results.run());
         for (Map.Entry<Path, ShardSummary> shard : results.shardsByDirectory().entrySet()) {
             double clockDriftRatio = Objects.requireNonNullElse(shard.getValue().clockDriftRatio(), 0.0);
-            SampleLog.readSamples(shard.getKey(), sample -> measurements.addSample(sample, clockDriftRatio));
+            var collector = new ShardTimes.Collector(results.scenario());
+            SampleLog.readSamples(shard.getKey(), sample -> {
+                measurements.addSample(sample, clockDriftRatio);
+                if (sample instanceof Sample.Edit edit && measurements.isTimedAck(edit)) {
+                    collector.addAck(
+                            edit.scheduledMicros(),
+                            getAckMicros(edit),
+                            measurements.isMeasured(edit.scheduledMicros() / 1e6));
+                }
+            });
+            measurements.shardTimes.add(
+                    collector.summarizeShard(shard.getValue(), results.run().faults()));
         }
         measurements.completeMerge();
         return measurements;
@@ -71,6 +84,12 @@ public final class Measurements {
 
     public Timeline getTimeline() {
         return timeline;
+    }
+
+    public List<ShardTimes> listShardTimes() {
+        return shardTimes.stream()
+                .sorted(Comparator.comparingInt(ShardTimes::shardIndex))
+                .toList();
     }
 
     public List<LatencyBreakdown> listBreakdowns() {
@@ -166,7 +185,7 @@ public final class Measurements {
         if (sampleClass.kind() != ClientKind.NORMAL) {
             return;
         }
-        if (edit.outcome() != Sample.Outcome.REJECTED) {
+        if (isTimedAck(edit)) {
             timeline.addAck(edit.scheduledMicros(), getAckMicros(edit));
             for (long chunkId : edit.chunkIds()) {
                 firstEditsByChunk.merge(
@@ -178,6 +197,11 @@ public final class Measurements {
         if (tracksAvailability) {
             availability.addEdit(edit);
         }
+    }
+
+    private boolean isTimedAck(Sample.Edit edit) {
+        return edit.outcome() != Sample.Outcome.REJECTED
+                && groups.get(edit.groupIndex()).kind() == ClientKind.NORMAL;
     }
 
     private static void addOutcome(Sample.Edit edit, Aggregate aggregate) {

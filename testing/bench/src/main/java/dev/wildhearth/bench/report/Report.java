@@ -7,6 +7,7 @@ import dev.wildhearth.bench.metrics.LatencyBreakdown;
 import dev.wildhearth.bench.metrics.LimitEvaluator;
 import dev.wildhearth.bench.metrics.LimitResult;
 import dev.wildhearth.bench.metrics.Measurements;
+import dev.wildhearth.bench.metrics.ShardTimes;
 import dev.wildhearth.bench.metrics.Timeline;
 import dev.wildhearth.bench.metrics.VariantSummary;
 import dev.wildhearth.bench.result.FaultEvent;
@@ -62,6 +63,7 @@ public record Report(
         Map<String, Double> messagesPerEdit,
         Map<String, Double> cpuCoresByRole,
         Map<String, Double> stealCoresByMachine,
+        List<ShardTimes> shards,
         Map<String, Long> rejectionCounts,
         List<FaultEvent> faults,
         List<Timeline.Point> timeline) {
@@ -156,6 +158,7 @@ public record Report(
                 evaluator.computeMessagesPerEdit(),
                 cpuCores,
                 computeStealCores(evaluator, results),
+                measurements.listShardTimes(),
                 rejectionCounts,
                 results.run().faults(),
                 measurements.getTimeline().listPoints());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockDriftRatio reference time gained per unit of this shard's time; {@code null} if it had no reference clock
  * @param unsupported scenario fields that the shard could not honour
  * @param errors events that invalidate the run
+ * @param milestones {@code null} in the files of earlier versions
  */
 public record ShardSummary(
         ScenarioSource scenario,
@@ -23,6 +24,10 @@ public record ShardSummary(
         double stealCores,
         List<String> unsupported,
         List<String> errors,
-        Map<String, Long> rejectionCounts) {
+        Map<String, Long> rejectionCounts,
+        @Nullable Milestones milestones) {
     public static final String FILE_NAME = "shard.json";
+
+    /** Seconds since the start of the first phase. The logins precede it, and end when every view is complete. */
+    public record Milestones(double loginStartSeconds, double loginEndSeconds, double drainEndSeconds) {}
 }

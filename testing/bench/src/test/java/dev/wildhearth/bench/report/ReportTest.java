@@ -10,6 +10,7 @@ import dev.wildhearth.bench.metrics.CollectionEffect;
 import dev.wildhearth.bench.metrics.LatencyBreakdown;
 import dev.wildhearth.bench.metrics.LimitResult;
 import dev.wildhearth.bench.metrics.Measurements;
+import dev.wildhearth.bench.metrics.ShardTimes;
 import dev.wildhearth.bench.metrics.VariantSummary;
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Json;
@@ -437,6 +438,20 @@ class ReportTest {
         assertThat(directory.resolve("report.html")).content().contains("item_conservation");
     }
 
+    @Test
+    void reportsTheLatencyAndRecoveryOfEachShard() throws IOException {
+        addEdit(5, 900, 0, Outcome.SAVED);
+        addEdit(5, 900, 0, Outcome.SAVED);
+        addEdit(22.5, 1, 0, Outcome.SAVED);
+        addEdit(22.5, 256, 0, Outcome.SAVED);
+        faults.add(new FaultEvent("pause", List.of("worker-0"), 15, 20, null));
+
+        assertThat(createReport("").shards())
+                .containsExactly(
+                        new ShardTimes(0, "host", new ShardSummary.Milestones(-5, -2, 30), 1.0, 1.0, List.of(0.0)),
+                        new ShardTimes(1, "host", new ShardSummary.Milestones(-5, -3, 30), 256.0, 256.0, List.of(3.0)));
+    }
+
     private void addEdit(double scheduledSeconds, long durationMillis, int groupIndex, Outcome outcome) {
         samples.add(new Sample.Edit(
                 Math.round(scheduledSeconds * 1e6),
@@ -477,7 +492,19 @@ class ReportTest {
             }
             Json.MAPPER.writeValue(
                     shardDirectory.resolve(ShardSummary.FILE_NAME).toFile(),
-                    new ShardSummary(source, shardIndex, 2, "host", 0, 0.0, 0, 0.25, List.of(), List.of(), Map.of()));
+                    new ShardSummary(
+                            source,
+                            shardIndex,
+                            2,
+                            "host",
+                            0,
+                            0.0,
+                            0,
+                            0.25,
+                            List.of(),
+                            List.of(),
+                            Map.of(),
+                            new ShardSummary.Milestones(-5, -2 - shardIndex, 30)));
         }
         Json.MAPPER.writeValue(
                 directory.resolve(RunRecord.FILE_NAME).toFile(),
