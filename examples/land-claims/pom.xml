@@ -32,7 +32,7 @@
       <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

@@ -6,6 +6,7 @@ record CheckContext(
         LeaseChecker leases,
         BatchChecker batches,
         MachineModel machines,
+        PluginModel plugins,
         UndoModel undos,
         ItemCensus census,
         QuotaCensus quotas,

@@ -65,6 +65,7 @@ public final class Checker {
                 leases,
                 new BatchChecker(leases),
                 new MachineModel(),
+                new PluginModel(),
                 new UndoModel(findings),
                 new ItemCensus(),
                 new QuotaCensus(findings),
@@ -79,7 +80,7 @@ public final class Checker {
         try (var requests = new SpillFile<>(SentEdit.class);
                 var observations = new SpillFile<>(Observation.class);
                 var effects = new SpillFile<>(Effect.class)) {
-            var loader = new HistoryLoader(findings);
+            var loader = new HistoryLoader(findings, context.plugins());
             var hasLandClaims = new AtomicBoolean();
             runInParallel(EvidenceFiles.findFiles(directories, EvidenceFiles.HISTORY_SUFFIX), file -> {
                 try (var requestAppender = requests.createAppender();

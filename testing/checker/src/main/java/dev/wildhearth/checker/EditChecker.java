@@ -79,8 +79,7 @@ final class EditChecker {
                         context.machines()
                                 .explainStep(effects.getFirst().commit().ruleId(), effects));
             } else if (key.sequenceNumber() == 0) {
-                // A login or logout changes nothing that the checker models.
-                checkExplanation(effects, new EditChanges(effects));
+                checkLoginOrLogout(effects);
             } else {
                 checkPlayerEdit(key, evidence.requests(), effects);
             }
@@ -91,6 +90,16 @@ final class EditChecker {
 
     private EditEvidence getEvidence(EditKey key) {
         return edits.computeIfAbsent(key, _ -> new EditEvidence(new ArrayList<>(1), new ArrayList<>(2)));
+    }
+
+    /** Unless a plug-in's rule runs, a login or logout changes nothing that the checker models. */
+    private void checkLoginOrLogout(List<Effect> effects) {
+        var changes = new EditChanges(effects);
+        int ruleId = effects.getFirst().commit().ruleId();
+        if (ruleId >= GameDefinitions.FIRST_PLUGIN_RULE_ID) {
+            ActionModel.expectPluginRule(ruleId, changes);
+        }
+        checkExplanation(effects, changes);
     }
 
     private void checkPlayerEdit(EditKey key, List<SentEdit> requests, List<Effect> effects) {
@@ -182,6 +191,7 @@ final class EditChecker {
     }
 
     private void checkExplanation(List<Effect> effects, EditChanges changes) {
+        context.plugins().expectDeclaredItems(effects.getFirst().commit().ruleId(), changes);
         if (!context.undos().isReverted(effects.getFirst().commit())) {
             changes.getDefinedTotals().forEach(census::addExpected);
         }

@@ -20,9 +20,11 @@ import java.util.stream.IntStream;
 /** Reads client histories, checks what needs no storage, and checks that no shard is missing. Thread-safe. */
 final class HistoryLoader {
     private final Findings findings;
+    private final PluginModel plugins;
     private final List<Shard> shards = Collections.synchronizedList(new ArrayList<>());
 
-    HistoryLoader(Findings findings) {
+    HistoryLoader(Findings findings, PluginModel plugins) {
+        this.plugins = plugins;
         this.findings = findings;
     }
 
@@ -42,6 +44,7 @@ final class HistoryLoader {
                     EditBlockBuilder.decodeEdits(new HistoryRecord.EditBlock(
                                     playerId, Permissions.UNRECORDED, encodedEdits, new byte[0]))
                             .forEach(editConsumer);
+                case HistoryRecord.PluginRule rule -> plugins.registerRule(rule);
                 case Observation observation -> observationConsumer.accept(observation);
                 case HistoryRecord.VersionDecrease decrease ->
                     findings.addViolation(

@@ -76,6 +76,10 @@ public final class HistoryRecorder implements AutoCloseable {
         return recorder;
     }
 
+    public void recordPluginRule(HistoryRecord.PluginRule rule) {
+        appendRecord(rule);
+    }
+
     /** Completes the file. Every client must be closed, or its scheduler must have stopped. */
     @Override
     public synchronized void close() {

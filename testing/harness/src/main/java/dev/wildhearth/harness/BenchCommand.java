@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -50,6 +52,13 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--dir", paramLabel = "CLUSTER", description = "Uses this running cluster and changes its world.")
     private Optional<Path> clusterDirectory = Optional.empty();
+
+    @Option(
+            names = "--plugin",
+            paramLabel = "JAR",
+            description =
+                    "Installs this plug-in on the run's own cluster, and loads plugin.bot_class from it. Repeatable.")
+    private List<Path> pluginJars = new ArrayList<>();
 
     @Mixin
     private TemporaryClusterOptions temporaryCluster;
@@ -98,6 +107,7 @@ public final class BenchCommand implements Callable<Integer> {
                         new OutputDirectory(outputDirectory),
                         cluster,
                         clusterDirectory,
+                        pluginJars,
                         shardCount,
                         listenAddress,
                         randomFaultSeed,

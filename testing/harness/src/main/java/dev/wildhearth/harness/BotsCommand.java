@@ -2,6 +2,7 @@ package dev.wildhearth.harness;
 
 import dev.wildhearth.bench.bot.BotProcess;
 import dev.wildhearth.bench.bot.BotShard;
+import dev.wildhearth.bench.bot.DriverFactory;
 import dev.wildhearth.bench.bot.FixedStartControl;
 import dev.wildhearth.bench.bot.ShardCredentials;
 import dev.wildhearth.bench.bot.ShardId;
@@ -16,10 +17,12 @@ import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.evidence.DigestCache;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -80,6 +83,15 @@ public final class BotsCommand implements Callable<Integer> {
             description = "With --dir, the start of the first phase.")
     private Optional<Long> startUnixSeconds = Optional.empty();
 
+    @Option(names = "--plugin", paramLabel = "JAR", description = "Loads plugin.bot_class from this jar. Repeatable.")
+    private List<Path> pluginJars = new ArrayList<>();
+
+    @Option(
+            names = "--terrain",
+            paramLabel = "JAR",
+            description = "The world's terrain plug-in, for placement.on_ground.")
+    private Optional<Path> terrainJar = Optional.empty();
+
     /** Set by {@code bench} for its own shards, which write into its output directory and must end with it. */
     @Option(names = "--child-process", hidden = true)
     private boolean isChildProcess;
@@ -111,8 +123,11 @@ public final class BotsCommand implements Callable<Integer> {
                     .println(ShardSizing.computeHeapMib(source.parseScenario(), shards.size(), shardCount));
             return 0;
         }
+        terrainJar.ifPresent(TerrainJar::loadPlugin);
         var process = new BotProcess(
-                shards, digestCacheFile == null ? DigestCache.allocateShared() : DigestCache.mapFile(digestCacheFile));
+                shards,
+                digestCacheFile == null ? DigestCache.allocateShared() : DigestCache.mapFile(digestCacheFile),
+                DriverFactory.loadClass(source.parseScenario(), pluginJars));
         process.runShards(shard -> accessFile.isPresent()
                         ? runCoordinated(source, shard, process, accessFile.get())
                         : runIndependently(source, shard, process, clusterDirectory.orElseThrow()))

@@ -51,6 +51,9 @@ final class TemporaryClusterOptions {
             description = "Installs the land claims example, and claims each chunk with a container or conveyor.")
     private Optional<Path> landClaimsJar = Optional.empty();
 
+    @Option(names = "--terrain", paramLabel = "JAR", description = "Creates the world with this terrain plug-in.")
+    private Optional<Path> terrainJar = Optional.empty();
+
     @Option(
             names = "--previous-release",
             paramLabel = "PATH",
@@ -69,6 +72,7 @@ final class TemporaryClusterOptions {
                 worldCache,
                 keepsData,
                 landClaimsJar,
+                terrainJar,
                 previousRelease);
     }
 }

@@ -6,6 +6,7 @@ import dev.wildhearth.bench.report.TextReport;
 import dev.wildhearth.bench.run.OutputDirectory;
 import dev.wildhearth.bench.run.Verification;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,9 +52,13 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "Lists the faults that another tool injected.")
     private Optional<Path> externalFaultsFile = Optional.empty();
 
+    @Option(names = "--terrain", paramLabel = "JAR", description = "The terrain plug-in, if the world has one.")
+    private Optional<Path> terrainJar = Optional.empty();
+
     @Override
     public Integer call() throws IOException {
         Consumer<String> output = spec.commandLine().getOut()::println;
+        terrainJar.ifPresent(TerrainJar::loadPlugin);
         if (clusterDirectory.isPresent()) {
             try (var cluster = new Cluster(new ClusterDirectory(clusterDirectory.get()))) {
                 Verification.collectEvidence(

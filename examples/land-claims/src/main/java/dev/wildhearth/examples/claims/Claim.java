@@ -18,7 +18,7 @@ import java.util.Optional;
  * @param memberPermission admits the players whose tokens have it, such as {@code guild:red}; empty to admit nobody
  */
 record Claim(long ownerId, String memberPermission) {
-    private static final String DATA_KEY = "client/claim";
+    static final String DATA_KEY = "client/claim";
     private static final String MEMBER_KEY_PREFIX = "claims/member/";
     private static final String COUNT_KEY = "claims/count";
 

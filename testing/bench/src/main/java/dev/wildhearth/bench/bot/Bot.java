@@ -15,11 +15,13 @@ import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.client.bot.BotDriver;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
@@ -48,6 +50,7 @@ final class Bot implements ClientListener {
     private final BlockBehaviour blocks;
     private final ContainerBehaviour containers;
     private final TradeBehaviour trades;
+    private final PluginBehaviour plugin;
     private final @Nullable AbuseBehaviour abuse;
     private final boolean isSampledViewer;
     private final int viewRadiusChunks;
@@ -74,7 +77,8 @@ final class Bot implements ClientListener {
         viewTimer = new ViewTimer(shard, player);
         isSampledViewer = VisibilitySampler.isSampledViewer(player);
         viewRadiusChunks = group.viewRadiusChunks().drawCount(random);
-        sentPosition = shard.population().locatePlayer(player, -1).getPosition();
+        sentPosition = shard.ground()
+                .adjustHeight(group, shard.population().locatePlayer(player, -1).getPosition());
         int gatewayIndex = group.login()
                 .gatewayWeights()
                 .map(weights -> weights.drawIndex(random))
@@ -83,6 +87,9 @@ final class Bot implements ClientListener {
                 .withViewRadiusChunks(viewRadiusChunks)
                 .withEditTimeout(SampleRecorder.EDIT_TIMEOUT)
                 .withInitialGatewayIndex(gatewayIndex % sockets.getGatewayCount());
+        BotDriver driver = shard.drivers().createDriver();
+        var listeners = new ArrayList<>(List.of(history, this));
+        listeners.addAll(driver.listListeners());
         // The client id must differ between runs on one cluster, so its source is not seeded.
         client = new WildhearthClient(
                 shard.scheduler(),
@@ -90,8 +97,7 @@ final class Bot implements ClientListener {
                 new SplittableRandom(),
                 () -> token,
                 transport.isSlowReader() ? settings.withSilenceTimeout(SLOW_READER_SILENCE_TIMEOUT) : settings,
-                history,
-                this);
+                listeners.toArray(ClientListener[]::new));
         inventory = new SlotView(shard.population().getLayout().computeInventory(player.index()));
         reconnectTimer = new ReconnectTimer(shard, player);
         tracer = new EditTracer(shard, transport);
@@ -100,6 +106,7 @@ final class Bot implements ClientListener {
         blocks = new BlockBehaviour(session);
         containers = new ContainerBehaviour(session);
         trades = new TradeBehaviour(session);
+        plugin = new PluginBehaviour(session, driver);
         abuse = abusiveSockets == null ? null : new AbuseBehaviour(session, abusiveSockets);
     }
 
@@ -168,8 +175,9 @@ final class Bot implements ClientListener {
             case CONTAINER_TRANSFER -> containers.transferItems(action, edit);
             case CONTAINER_EXCHANGE, CONTAINER_WITHDRAW -> containers.exchangeItems(action, edit);
             case TRADE -> trades.offerTrade(action, edit);
+            case PLUGIN -> plugin.performAction(action.name(), edit);
         };
-        shard.recorder().countAction(player, action.type(), !wasSubmitted);
+        shard.recorder().countAction(player, action, !wasSubmitted);
         shard.recorder().recordInterval(Metric.Latency.GENERATOR_LAG, player, scheduledMicros);
         Group.Client options = player.group().client();
         if (random.nextDouble() < options.conflictingSpendProbability()) {
@@ -327,7 +335,7 @@ final class Bot implements ClientListener {
 
     private void sendMove(double timeSeconds, boolean includesMovesWithinChunk) {
         Trajectory trajectory = shard.population().locatePlayer(player, timeSeconds);
-        BlockPosition position = trajectory.getPosition();
+        BlockPosition position = shard.ground().adjustHeight(player.group(), trajectory.getPosition());
         if (!includesMovesWithinChunk && position.getChunkId().equals(sentPosition.getChunkId())) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.bot;
 
+import dev.wildhearth.bench.model.Ground;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.model.TargetChooser;
@@ -45,7 +46,8 @@ final class BotFleet {
             ShardId shardId,
             Population population,
             ClientLoop loop,
-            Map<Long, String> tokensByPlayerId,
+            ShardCredentials credentials,
+            DriverFactory drivers,
             HistoryRecorder history,
             Consumer<Sample> samples) {
         var scheduler = new BotScheduler(loop, shardId, this::handleFailure);
@@ -59,8 +61,10 @@ final class BotFleet {
                 recorder,
                 new VisibilitySampler(population.getScenario(), recorder),
                 new ContainerViews(population.getScenario(), population.getLayout()),
-                new ReceivedFrame());
-        new TreeMap<>(tokensByPlayerId).forEach((playerId, token) -> {
+                new ReceivedFrame(),
+                new Ground(credentials.world()),
+                drivers);
+        new TreeMap<>(credentials.tokensByPlayerId()).forEach((playerId, token) -> {
             Player player = population.findPlayer(playerId).orElseThrow();
             PlayerRecorder playerHistory = history.createListener(playerId, ShardCredentials.listPermissions(player));
             var bot = new Bot(shard, player, loop, token, playerHistory);

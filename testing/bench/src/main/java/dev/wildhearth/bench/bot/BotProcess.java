@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 
 /** The shards of one JVM. They share its compiled code, its collector and a cache of terrain digests. */
-public record BotProcess(List<ShardId> shards, DigestCache terrainDigests) {
+public record BotProcess(List<ShardId> shards, DigestCache terrainDigests, DriverFactory drivers) {
     /** Runs one shard to its end. */
     public interface ShardRunner {
         ShardSummary runShard(ShardId shard) throws IOException;

@@ -21,7 +21,7 @@ record BotSession(
     void submitEdit(ScheduledEdit edit, Action request, Consumer<EditResult> callback) {
         long submitMicros = shard.clock().getMicros();
         client.submit(request, result -> {
-            tracer.recordTrace(edit, edit.type().getName(), submitMicros, result);
+            tracer.recordTrace(edit, edit.name(), submitMicros, result);
             recordEdit(edit, result);
             callback.accept(result);
         });

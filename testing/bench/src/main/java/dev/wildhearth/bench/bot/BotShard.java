@@ -86,7 +86,7 @@ public final class BotShard {
             BotFleet fleet = callOnLoop(
                     loop,
                     () -> new BotFleet(
-                            shard, population, loop, credentials.tokensByPlayerId(), history, samples::addSample));
+                            shard, population, loop, credentials, process.drivers(), history, samples::addSample));
             var _ = callOnLoop(loop, () -> TimeSlice.trySetDuration(TIME_SLICE));
             long loginStartMillis = getReferenceMillis();
             logIn(loop, fleet);

@@ -5,7 +5,6 @@ import dev.wildhearth.bench.result.Latencies;
 import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.Metric;
-import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Phase;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.client.EditResult;
@@ -29,7 +28,15 @@ final class SampleRecorder {
     private static final double MAX_SKIPPED_FRACTION = 0.05;
     private static final int MAX_ERROR_COUNT = 10;
 
-    private record ActionClass(String group, Action.Type type) {}
+    private record ActionClass(String group, Action.Type type, String name) {
+        String describeSkips() {
+            return type == Action.Type.PLUGIN
+                    ? "groups.%s.actions: the driver chose no edit for over 5%% of the actions: name=%s"
+                            .formatted(group, name)
+                    : "groups.%s.actions: nothing satisfies the source and target of over 5%% of the actions: type=%s"
+                            .formatted(group, name);
+        }
+    }
 
     private final Scenario scenario;
     private final RunClock clock;
@@ -76,8 +83,7 @@ final class SampleRecorder {
                     case UNKNOWN -> Sample.Outcome.TIMED_OUT;
                 };
         if (outcome == Sample.Outcome.REJECTED) {
-            rejectionCounts.merge(
-                    Names.formatName(edit.type()) + ": " + result.reason().split(":", 2)[0], 1L, Long::sum);
+            rejectionCounts.merge(edit.name() + ": " + result.reason().split(":", 2)[0], 1L, Long::sum);
         }
         var sample = new Sample.Edit(
                 edit.scheduledMicros(),
@@ -87,7 +93,7 @@ final class SampleRecorder {
                 outcome,
                 result.lockWaitMicros(),
                 edit.chunkIds());
-        output.accept(sample);
+        output.accept(edit.type() == Action.Type.PLUGIN ? new Sample.PluginEdit(edit.name(), sample) : sample);
         return sample;
     }
 
@@ -101,8 +107,8 @@ final class SampleRecorder {
     }
 
     /** Counts a scheduled action, which was skipped if nothing satisfied its source and target. */
-    void countAction(Player player, Action.Type type, boolean wasSkipped) {
-        var actionClass = new ActionClass(player.group().name(), type);
+    void countAction(Player player, Action action, boolean wasSkipped) {
+        var actionClass = new ActionClass(player.group().name(), action.type(), action.name());
         scheduledCounts.merge(actionClass, 1L, Long::sum);
         if (wasSkipped) {
             skippedCounts.merge(actionClass, 1L, Long::sum);
@@ -139,11 +145,7 @@ final class SampleRecorder {
         Stream<String> skippedActions = skippedCounts.entrySet().stream()
                 .filter(entry ->
                         entry.getValue() > 1 + MAX_SKIPPED_FRACTION * scheduledCounts.getOrDefault(entry.getKey(), 0L))
-                .map(entry ->
-                        "groups.%s.actions: nothing satisfies the source and target of over 5%% of the actions: type=%s"
-                                .formatted(
-                                        entry.getKey().group(),
-                                        Names.formatName(entry.getKey().type())));
+                .map(entry -> entry.getKey().describeSkips());
         return Stream.concat(unsupported.stream(), skippedActions).toList();
     }
 

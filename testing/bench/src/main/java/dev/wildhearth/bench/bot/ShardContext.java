@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.bot;
 
+import dev.wildhearth.bench.model.Ground;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.model.TargetChooser;
 import dev.wildhearth.client.ReceivedFrame;
@@ -17,4 +18,6 @@ record ShardContext(
         SampleRecorder recorder,
         VisibilitySampler visibility,
         ContainerViews containers,
-        ReceivedFrame delayedFrame) {}
+        ReceivedFrame delayedFrame,
+        Ground ground,
+        DriverFactory drivers) {}

@@ -8,6 +8,7 @@ import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.WorldSettings;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -17,7 +18,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** All that a shard needs to reach a cluster. It holds no node key and no token that can create items. */
-public record ShardCredentials(List<URI> gateways, String trustedCertificates, Map<Long, String> tokensByPlayerId) {
+public record ShardCredentials(
+        List<URI> gateways, String trustedCertificates, WorldSettings world, Map<Long, String> tokensByPlayerId) {
     private static final List<String> PERMISSIONS =
             List.of(Actor.TELEPORT_PERMISSION, Actor.REMOTE_PERMISSION, "explode");
 
@@ -35,6 +37,7 @@ public record ShardCredentials(List<URI> gateways, String trustedCertificates, M
         return new ShardCredentials(
                 listGateways(cluster),
                 DurableFiles.readText(cluster.getDirectory().getTrustedCertificatesFile()),
+                cluster.getWorldSettings(),
                 tokens);
     }
 

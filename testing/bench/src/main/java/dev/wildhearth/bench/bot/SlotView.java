@@ -6,6 +6,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Slot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,11 @@ final class SlotView {
             }
             slots.set(slot.getIndex(), slot.getItems());
         }
+    }
+
+    /** Ignores the pending edits. */
+    List<Items> getSlots() {
+        return Collections.unmodifiableList(slots);
     }
 
     void reserveItems(Items items) {

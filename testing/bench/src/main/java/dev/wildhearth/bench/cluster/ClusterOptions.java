@@ -2,6 +2,7 @@ package dev.wildhearth.bench.cluster;
 
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.YamlParsers;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Optional;
  * @param settings YAML values by dotted path in the cluster file, such as {@code gateway.routing}
  * @param worldCache a directory in which generated worlds are kept for later runs
  * @param landClaimsJar the example plug-in with which the set-up claims chunks
+ * @param terrainJar the world's terrain plug-in
  * @param previousRelease the release with which the nodes start; see {@link Installation#unpackRelease}
  */
 public record ClusterOptions(
@@ -29,6 +31,7 @@ public record ClusterOptions(
         Optional<Path> worldCache,
         boolean keepsData,
         Optional<Path> landClaimsJar,
+        Optional<Path> terrainJar,
         Optional<Path> previousRelease) {
     private static final int MIN_COPY_COUNT = 3;
     private static final int WORKERS_PER_CHUNK_STORE = 4;
@@ -38,7 +41,18 @@ public record ClusterOptions(
 
     public static ClusterOptions createDefaults(int basePort, Map<String, String> settings) {
         return new ClusterOptions(
-                0, 0, 0, 0, 0, basePort, settings, Optional.empty(), false, Optional.empty(), Optional.empty());
+                0,
+                0,
+                0,
+                0,
+                0,
+                basePort,
+                settings,
+                Optional.empty(),
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     public Optional<Integer> findServerCoreLimit(Scenario scenario) {
@@ -52,6 +66,7 @@ public record ClusterOptions(
         var values = new LinkedHashMap<String, Object>();
         values.put("world.seed", scenario.seed());
         values.put("world.side_chunks", scenario.world().sideChunks());
+        terrainJar.ifPresent(jar -> values.put("world.generator_version", TerrainJar.loadPlugin(jar)));
         values.put("lock.journal_bytes", LEASE_JOURNAL_BYTES);
         values.put("jvm.cpu_list", cpus.formatAffinity(cpus.serverCpus()));
         deployment

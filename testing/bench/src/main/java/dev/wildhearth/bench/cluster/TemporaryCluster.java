@@ -3,6 +3,7 @@ package dev.wildhearth.bench.cluster;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Release;
@@ -44,8 +45,9 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** Returns the cluster once it serves a stored world. */
-    public Cluster startWithWorld(ClusterSpec spec, WorldGeneration generation) {
-        Optional<Path> cacheEntry = options.worldCache().map(cache -> cache.resolve(computeCacheKey(spec, generation)));
+    public Cluster startWithWorld(ClusterSpec spec, WorldGeneration generation, List<Path> pluginJars) {
+        Optional<Path> cacheEntry =
+                options.worldCache().map(cache -> cache.resolve(computeCacheKey(spec, generation, pluginJars)));
         if (cacheEntry.isPresent() && Files.exists(cacheEntry.get())) {
             log.printProgress("Reusing the generated world in " + cacheEntry.get());
             DataFiles.copyDirectory(cacheEntry.get(), root);
@@ -56,6 +58,7 @@ public final class TemporaryCluster implements AutoCloseable {
         } else {
             ClusterInitializer.initializeCluster(
                     root, spec.createConfig(cluster.getDirectory().getConfigFile()), getClusterVersion());
+            installJars(pluginJars);
             startNodes();
             generation.generateWorld(cluster, log);
             cacheEntry.ifPresent(this::saveToCache);
@@ -79,13 +82,16 @@ public final class TemporaryCluster implements AutoCloseable {
         }
     }
 
+    private void installJars(List<Path> pluginJars) {
+        ClusterDirectory directory = cluster.getDirectory();
+        options.terrainJar().ifPresent(jar -> DurableFiles.copyFile(jar, TerrainJar.getFile(directory)));
+        for (int index = 0; index < pluginJars.size(); index++) {
+            Path jar = pluginJars.get(index);
+            DurableFiles.copyFile(jar, directory.getPluginDirectory().resolve(index + "-" + jar.getFileName()));
+        }
+    }
+
     private void startNodes() {
-        // A cached world may come from a run with the plug-in.
-        Path installedJar = cluster.getDirectory().getPluginDirectory().resolve("land-claims.jar");
-        options.landClaimsJar()
-                .ifPresentOrElse(
-                        jar -> DurableFiles.copyFile(jar, installedJar),
-                        () -> DurableFiles.deleteRecursively(installedJar));
         log.printProgress("Starting %d nodes".formatted(cluster.getLocalNodes().size()));
         starter.startNodes(cluster, cluster.getLocalNodes());
         cluster.waitUntilServing(cluster.getLocalNodes(), NodeRestarter.SERVING_TIMEOUT);
@@ -107,8 +113,8 @@ public final class TemporaryCluster implements AutoCloseable {
         startNodes();
     }
 
-    /** An entry is a whole stopped cluster, so it depends on the nodes as well as on the world. */
-    private String computeCacheKey(ClusterSpec spec, WorldGeneration generation) {
+    /** An entry is a whole stopped cluster, so it depends on the nodes and plug-ins as well as on the world. */
+    private String computeCacheKey(ClusterSpec spec, WorldGeneration generation, List<Path> pluginJars) {
         List<Object> inputs = List.of(
                 spec.replicaCount(),
                 spec.chunkStoreCount(),
@@ -117,6 +123,9 @@ public final class TemporaryCluster implements AutoCloseable {
                 spec.zoneCount(),
                 getClusterVersion(),
                 String.valueOf(spec.sections().get(WorldSection.NAME)),
+                pluginJars.stream()
+                        .map(jar -> UUID.nameUUIDFromBytes(DurableFiles.readBytes(jar)))
+                        .toList(),
                 generation);
         return "world-" + UUID.nameUUIDFromBytes(inputs.toString().getBytes(StandardCharsets.UTF_8));
     }

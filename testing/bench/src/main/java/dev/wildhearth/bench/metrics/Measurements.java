@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 public final class Measurements {
     private static final int MIN_ACTIVE_PLAYER_EDIT_COUNT = 20;
 
+    private record ClassifiedEdit(Sample.Edit edit, SampleClass sampleClass) {}
+
     private final Scenario scenario;
     private final RunRecord run;
     private final List<SampleClass> groups;
@@ -44,7 +46,7 @@ public final class Measurements {
     private final List<ShardTimes> shardTimes = new ArrayList<>();
     private final VisibilityMatcher visibility = new VisibilityMatcher();
     private final ChunkAvailability availability = new ChunkAvailability();
-    private final Long2ObjectOpenHashMap<Sample.Edit> firstEditsByChunk = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<ClassifiedEdit> firstEditsByChunk = new Long2ObjectOpenHashMap<>();
 
     /** Availability needs memory in proportion to the number of edits, so it is computed only on request. */
     private final boolean tracksAvailability;
@@ -137,7 +139,8 @@ public final class Measurements {
 
     void addSample(Sample sample, double clockDriftRatio) {
         switch (sample) {
-            case Sample.Edit edit -> addEdit(edit);
+            case Sample.Edit edit -> addEdit(edit, edit.action().getName());
+            case Sample.PluginEdit(String name, Sample.Edit edit) -> addEdit(edit, name);
             case Sample.Trace trace -> addTrace(trace);
             case Sample.GatewayEdit edit -> {
                 if (isMeasured(edit.scheduledMicros() / 1e6)) {
@@ -164,16 +167,18 @@ public final class Measurements {
     void completeMerge() {
         visibility.emitIntervals(this::addInterval);
         availability.emitIntervals(this::addInterval);
-        for (Sample.Edit edit : firstEditsByChunk.values()) {
-            findAggregate(edit.scheduledMicros(), classifyEdit(edit))
+        for (ClassifiedEdit first : firstEditsByChunk.values()) {
+            Sample.Edit edit = first.edit();
+            findAggregate(edit.scheduledMicros(), first.sampleClass())
                     .ifPresent(aggregate ->
                             aggregate.getLatencies(Latency.FIRST_CHUNK_EDIT_ACK).recordMicros(getAckMicros(edit), 1));
         }
         new MachineStepAttribution(scenario, run, this::findAggregate).addAllSteps();
     }
 
-    private void addEdit(Sample.Edit edit) {
-        SampleClass sampleClass = classifyEdit(edit);
+    private void addEdit(Sample.Edit edit, String actionName) {
+        SampleClass sampleClass = groups.get(edit.groupIndex())
+                .withAction(actionName, edit.chunkIds().size());
         findSegment(edit.scheduledMicros()).ifPresent(segment -> {
             segment.readChunkIds().addAll(edit.chunkIds());
             addOutcome(edit, segment.getAggregate(sampleClass));
@@ -190,8 +195,9 @@ public final class Measurements {
             for (long chunkId : edit.chunkIds()) {
                 firstEditsByChunk.merge(
                         chunkId,
-                        edit,
-                        (first, second) -> first.scheduledMicros() <= second.scheduledMicros() ? first : second);
+                        new ClassifiedEdit(edit, sampleClass),
+                        (first, second) ->
+                                first.edit().scheduledMicros() <= second.edit().scheduledMicros() ? first : second);
             }
         }
         if (tracksAvailability) {
@@ -256,11 +262,6 @@ public final class Measurements {
 
     private static long getAckMicros(Sample.Edit edit) {
         return edit.outcome() == Sample.Outcome.SAVED ? edit.durationMicros() : Latencies.INFINITE_MICROS;
-    }
-
-    private SampleClass classifyEdit(Sample.Edit edit) {
-        return groups.get(edit.groupIndex())
-                .withAction(edit.action().getName(), edit.chunkIds().size());
     }
 
     private Optional<Aggregate> findAggregate(long timeMicros, SampleClass sampleClass) {

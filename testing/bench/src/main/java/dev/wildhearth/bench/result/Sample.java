@@ -46,6 +46,10 @@ public sealed interface Sample {
         }
     }
 
+    /** An edit of a plug-in's action, which is reported under {@code name}. */
+    @Tag(40)
+    record PluginEdit(String name, Edit edit) implements Sample {}
+
     /** A value of a latency metric that belongs to no action. */
     @Tag(2)
     record Interval(Metric.Latency metric, long startMicros, long durationMicros, int groupIndex) implements Sample {}

@@ -1,6 +1,7 @@
 package dev.wildhearth.bench.run;
 
 import dev.wildhearth.bench.audit.ClusterAudit;
+import dev.wildhearth.bench.bot.DriverFactory;
 import dev.wildhearth.bench.bot.ShardCredentials;
 import dev.wildhearth.bench.cluster.CpuAllocation;
 import dev.wildhearth.bench.cluster.Installation;
@@ -17,6 +18,7 @@ import dev.wildhearth.bench.coordination.ShardProgress;
 import dev.wildhearth.bench.fault.FaultRunner;
 import dev.wildhearth.bench.fault.RandomFaults;
 import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.bench.model.Ground;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Json;
@@ -31,6 +33,7 @@ import dev.wildhearth.checker.format.FaultTimeline;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -63,6 +66,7 @@ public final class BenchRun {
     private final RunLog log;
     private final Scenario scenario;
     private final Population population;
+    private final DriverFactory drivers;
     private final CpuAllocation cpus;
     private final RunDefinition definition;
     private final Path historyDirectory;
@@ -75,6 +79,7 @@ public final class BenchRun {
         this.log = log;
         scenario = options.source().parseScenario();
         population = new Population(scenario, WorldLayout.computeComplete(scenario));
+        drivers = DriverFactory.loadClass(scenario, options.pluginJars());
         cpus = CpuAllocation.allocateCpus(
                 CpuAllocation.listAvailableCpus(),
                 scenario.deployment().totalCoreLimit(),
@@ -143,7 +148,11 @@ public final class BenchRun {
                 initialStarter,
                 log)) {
             options.output().prepareForRun();
-            Cluster cluster = temporary.startWithWorld(spec, generation);
+            Cluster cluster = temporary.startWithWorld(
+                    spec,
+                    generation,
+                    Stream.concat(options.pluginJars().stream(), options.cluster().landClaimsJar().stream())
+                            .toList());
             new DeploymentCheck(scenario, cluster, log).checkDeployment();
             task.run(cluster);
         }
@@ -161,6 +170,8 @@ public final class BenchRun {
             setup.claimChunks();
         }
         setup.stockWorld();
+        sessions.recordRules(scenario.plugin());
+        setup.runPluginSteps(drivers, new Ground(cluster.getWorldSettings()));
         if (scenario.world().isCacheCold()) {
             createRestarter(cluster).emptyCaches(initialStarter);
         }
@@ -182,7 +193,7 @@ public final class BenchRun {
                 var shards = new ShardProcesses(options.output());
                 var sessions = new PlayerSessions(cluster, historyDirectory, definition.shardCount())) {
             if (options.listenAddress().isEmpty()) {
-                shards.startShards(definition, scenario, cpus);
+                shards.startShards(definition, scenario, cpus, listPluginOptions(cluster));
             } else {
                 log.printProgress("Start %d shards with a copy of %s"
                         .formatted(definition.shardCount(), options.output().getAccessFile()));
@@ -219,6 +230,14 @@ public final class BenchRun {
         } finally {
             writeRunRecord(monitor, faults.listEvents(), roundTripMillis, setting);
         }
+    }
+
+    private List<String> listPluginOptions(Cluster cluster) {
+        return Stream.concat(
+                        options.pluginJars().stream().map(jar -> "--plugin=" + jar),
+                        Stream.of("--terrain=" + TerrainJar.getFile(cluster.getDirectory()))
+                                .filter(_ -> cluster.getWorldSettings().hasTerrainPlugin()))
+                .toList();
     }
 
     private RunRecord.Setting describeSetting(Cluster cluster, RunStart start, List<Integer> lostShards) {

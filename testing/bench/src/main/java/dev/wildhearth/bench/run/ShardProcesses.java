@@ -35,7 +35,8 @@ final class ShardProcesses implements AutoCloseable {
         this.output = output;
     }
 
-    void startShards(RunDefinition definition, Scenario scenario, CpuAllocation cpus) throws IOException {
+    void startShards(RunDefinition definition, Scenario scenario, CpuAllocation cpus, List<String> pluginOptions)
+            throws IOException {
         Files.writeString(output.getScenarioFile(), definition.scenario().text());
         String affinity = cpus.formatAffinity(cpus.botCpus());
         List<List<Integer>> shardsByProcess = assignShards(scenario, definition.shardCount());
@@ -65,6 +66,7 @@ final class ShardProcesses implements AutoCloseable {
             command.add("--shard-count=" + definition.shardCount());
             command.add("--coordinator=" + output.getAccessFile());
             command.add("--output=" + output.getHistoryDirectory());
+            command.addAll(pluginOptions);
             processes.add(new ProcessBuilder(JvmFlags.removeUnknownFlags(command))
                     .redirectErrorStream(true)
                     .redirectOutput(getLogFile(processIndex).toFile())

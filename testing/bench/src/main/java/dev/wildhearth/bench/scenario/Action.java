@@ -4,10 +4,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
-/** One kind of edit that a group makes. */
+/** One kind of edit that a group makes. {@code name} is that of the type, or what a plug-in's driver receives. */
 public record Action(
         Type type,
+        String name,
         double weight,
         Quantity itemCount,
         Selector source,
@@ -22,6 +24,12 @@ public record Action(
     /** The name under which the stages of trade offers are reported. */
     public static final String TRADE_OFFER = "trade_offer";
 
+    /** Returns the names under which edits are reported, apart from those of a plug-in's rules. */
+    static List<String> listBuiltInNames() {
+        return Stream.concat(Stream.of(Type.values()).map(Type::getName), Stream.of(MACHINE_STEP))
+                .toList();
+    }
+
     /** Draws one of {@code actions} in proportion to their weights. */
     public static Optional<Action> drawAction(List<Action> actions, RandomGenerator random) {
         var weights = new double[actions.size()];
@@ -35,7 +43,8 @@ public record Action(
         CONTAINER_TRANSFER,
         CONTAINER_EXCHANGE,
         CONTAINER_WITHDRAW,
-        TRADE;
+        TRADE,
+        PLUGIN;
 
         private final String scenarioName = Names.formatName(this);
 

@@ -25,7 +25,8 @@ record BehaviourParser(Set<String> regionNames, Set<String> groupNames, List<Str
                 new Group.Placement(
                         placement.getChild("region").readName(regionNames),
                         parseSkew(placement.getChild("instance_skew")),
-                        parseSkew(placement.getChild("chunk_skew"))),
+                        parseSkew(placement.getChild("chunk_skew")),
+                        placement.getChild("on_ground").readBoolean(false)),
                 parseQuantity(field.getChild("view_radius_chunks"), DEFAULT_VIEW_RADIUS_CHUNKS),
                 new Group.Login(
                         login.getChild("phase").readOptional(phase -> phase.readName(phaseNames)),
@@ -152,6 +153,7 @@ record BehaviourParser(Set<String> regionNames, Set<String> groupNames, List<Str
         boolean isExplosion = type == Action.Type.EXPLOSION;
         return new Action(
                 type,
+                type == Action.Type.PLUGIN ? field.getChild("name").readText() : type.getName(),
                 field.getChild("weight").readNonNegative(1),
                 parseQuantity(field.getChild("item_count"), 1),
                 parseSelector(field.getChild("source")),

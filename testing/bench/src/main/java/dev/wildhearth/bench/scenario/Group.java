@@ -24,7 +24,8 @@ public record Group(
         CONVEYOR_BUILDING
     }
 
-    public record Placement(String region, Skew instanceSkew, Skew chunkSkew) {}
+    /** Unless {@code isOnGround}, the players stay above all terrain. */
+    public record Placement(String region, Skew instanceSkew, Skew chunkSkew, boolean isOnGround) {}
 
     /** Without a {@code phase}, the players log in before the first phase. */
     public record Login(Optional<String> phase, double windowSeconds, Optional<Weights> gatewayWeights) {}

@@ -19,6 +19,7 @@ public record Scenario(
         Map<String, Region> regions,
         Map<String, Group> groups,
         List<MachineSet> machineSets,
+        Plugin plugin,
         List<Phase> phases,
         List<Fault> faults,
         List<Limit> limits,

@@ -42,6 +42,7 @@ final class ScenarioParser {
                 root.getChild("machines").readMap((name, field) -> parseMachineSet(name, field, regions.keySet()));
         List<String> reportingGroups = Stream.concat(groupNames.stream(), machineSets.keySet().stream())
                 .toList();
+        Plugin plugin = new PluginParser(groupNames).parsePlugin(root.getChild("plugin"));
         Field criteria = root.getChild("pass_criteria");
         Field invariants = criteria.getChild("invariants");
         invariants.require(!invariants.isPresent() || invariants.readText().equals("all"), "must be all");
@@ -58,16 +59,24 @@ final class ScenarioParser {
                 regions,
                 root.getChild("groups").readMap(behaviourParser::parseGroup),
                 List.copyOf(machineSets.values()),
+                plugin,
                 phases,
                 new FaultParser(phases).parseFaults(root.getChild("faults")),
                 criteria
                         .getChild("limits")
-                        .readList(field -> field.readOptional(limit -> parseLimit(limit, phaseNames, reportingGroups)))
+                        .readList(field ->
+                                field.readOptional(limit -> parseLimit(limit, phaseNames, reportingGroups, plugin)))
                         .stream()
                         .flatMap(Optional::stream)
                         .filter(limit -> limit.min().isPresent() || limit.max().isPresent())
                         .toList(),
                 criteria.getChild("reported_metrics").readList(ScenarioParser::parseMetric));
+        root.getChild("plugin")
+                .require(
+                        plugin.driverClass().isPresent()
+                                || scenario.listActions().stream()
+                                        .noneMatch(action -> action.type() == Action.Type.PLUGIN),
+                        "must have bot_class, because an action has the type plugin");
         root.rejectUnknownFields();
         return scenario;
     }
@@ -163,9 +172,10 @@ final class ScenarioParser {
                 parseQuantity(field.getChild("items_created_per_step"), 0));
     }
 
-    private static Limit parseLimit(Field field, List<String> phaseNames, List<String> groupNames) {
+    private static Limit parseLimit(Field field, List<String> phaseNames, List<String> groupNames, Plugin plugin) {
         List<String> actionNames = Stream.concat(
-                        Stream.of(Action.Type.values()).map(Names::formatName), Stream.of(Action.MACHINE_STEP))
+                        Action.listBuiltInNames().stream(),
+                        plugin.rules().stream().map(Plugin.Rule::name))
                 .toList();
         field.require(
                 field.getChild("min").isDeclared() || field.getChild("max").isDeclared(), "must have min or max");

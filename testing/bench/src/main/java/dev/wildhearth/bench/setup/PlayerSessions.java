@@ -2,6 +2,8 @@ package dev.wildhearth.bench.setup;
 
 import dev.wildhearth.bench.bot.ShardCredentials;
 import dev.wildhearth.bench.result.ReferenceClock;
+import dev.wildhearth.bench.scenario.Plugin;
+import dev.wildhearth.checker.format.HistoryRecord;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.WildhearthClient;
@@ -43,6 +45,13 @@ public final class PlayerSessions implements AutoCloseable {
         // These sessions teleport for nearly every edit.
         runtime.disableRedirects();
         history = new HistoryRecorder(historyDirectory, shardCount, shardCount + 1, 1, ReferenceClock::getUnixMillis);
+    }
+
+    /** Tells the checker which items the rules of {@code plugin} may create and destroy. */
+    public void recordRules(Plugin plugin) {
+        plugin.rules()
+                .forEach(rule -> history.recordPluginRule(
+                        new HistoryRecord.PluginRule(rule.id(), rule.creationLimits(), rule.destructionLimits())));
     }
 
     /** Opens a session without views, which the caller closes. */

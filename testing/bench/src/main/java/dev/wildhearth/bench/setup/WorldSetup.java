@@ -1,6 +1,7 @@
 package dev.wildhearth.bench.setup;
 
 import com.google.protobuf.ByteString;
+import dev.wildhearth.bench.bot.DriverFactory;
 import dev.wildhearth.bench.bot.Positions;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.cluster.RunLog;
@@ -8,11 +9,14 @@ import dev.wildhearth.bench.layout.ContainerSite;
 import dev.wildhearth.bench.layout.MachineSite;
 import dev.wildhearth.bench.layout.Stock;
 import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.bench.model.Ground;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.scenario.ClientKind;
+import dev.wildhearth.bench.scenario.Plugin;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.bot.BotDriver;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
@@ -25,6 +29,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -88,6 +93,40 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
         installContainersAndMachines(layout, actions);
     }
 
+    /** Runs the set-up steps of the scenario's {@code plugin} section, one after the other. */
+    public void runPluginSteps(DriverFactory drivers, Ground ground) {
+        for (Plugin.SetupStep step : population.getScenario().plugin().setupSteps()) {
+            log.printProgress("Submitting %d edits of %s".formatted(step.count(), step.name()));
+            processAreas(drawPositions(step, ground), Function.identity(), (session, positions) -> {
+                BotDriver driver = drivers.createDriver();
+                for (BlockPosition position : positions) {
+                    session.moveTo(position);
+                    session.saveEdit(driver.createSetupAction(step.name(), Positions.toMessage(position)));
+                }
+            });
+        }
+    }
+
+    private List<BlockPosition> drawPositions(Plugin.SetupStep step, Ground ground) {
+        List<Player> players = population.getPlayers(step.group());
+        RandomGenerator random = population
+                .getSeeds()
+                .createRandom("plugin_setup/" + step.group(), step.name().hashCode());
+        return IntStream.range(0, players.isEmpty() ? 0 : step.count())
+                .mapToObj(index -> {
+                    Player player = players.get(index % players.size());
+                    BlockPosition column = player.initialInstance()
+                            .bounds()
+                            .drawChunk(random)
+                            .getBlock(random.nextInt(BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE));
+                    return ground.adjustHeight(
+                            player.group(),
+                            new BlockPosition(
+                                    column.x(), locateInitially(player).y(), column.z()));
+                })
+                .toList();
+    }
+
     /** A player who may not teleport logs in where it last logged out. Any saved edit shows that it has arrived. */
     private void savePosition(Player player) {
         try (PlayerSession session = sessions.openSession(player.getId(), PERMISSIONS, locateInitially(player))) {
@@ -121,22 +160,29 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
         return population.locatePlayer(player, -1).getPosition();
     }
 
-    /** Each set-up player finishes one area before it starts the next, so its record stays on one worker meanwhile. */
     private <T> void installSites(
             List<T> sites, Function<T, BlockPosition> getPosition, Function<T, Action> createAction) {
+        var editPermits = new Semaphore(MAX_OUTSTANDING_EDITS, true);
+        processAreas(sites, getPosition, (session, area) -> {
+            session.moveTo(getPosition.apply(area.getFirst()));
+            area.stream()
+                    .map(createAction)
+                    .gather(Gatherers.windowFixed(MAX_PIPELINED_EDITS))
+                    .forEach(batch -> saveBatch(session, batch, editPermits));
+        });
+    }
+
+    /** Each set-up player finishes one area before it starts the next, so its record stays on one worker meanwhile. */
+    private <T> void processAreas(
+            List<T> sites, Function<T, BlockPosition> getPosition, BiConsumer<PlayerSession, List<T>> areaConsumer) {
         Map<AreaId, List<T>> sitesByArea = sites.stream()
                 .collect(Collectors.groupingBy(
                         site -> AreaId.ofChunk(getPosition.apply(site).getChunkId())));
-        var editPermits = new Semaphore(MAX_OUTSTANDING_EDITS, true);
         processConcurrently(sitesByArea.values(), (sessionIndex, areas) -> {
             try (PlayerSession session = sessions.openSession(
                     FIRST_PLAYER_ID + sessionIndex, PERMISSIONS, getPosition.apply(sites.get(sessionIndex)))) {
                 for (List<T> area = areas.poll(); area != null; area = areas.poll()) {
-                    session.moveTo(getPosition.apply(area.getFirst()));
-                    area.stream()
-                            .map(createAction)
-                            .gather(Gatherers.windowFixed(MAX_PIPELINED_EDITS))
-                            .forEach(batch -> saveBatch(session, batch, editPermits));
+                    areaConsumer.accept(session, area);
                 }
             }
         });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.wildhearth.bench.Scenarios;
 import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.bench.model.Ground;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.model.TargetChooser;
 import dev.wildhearth.bench.result.Latencies;
@@ -21,6 +22,7 @@ import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,7 +53,9 @@ class BotTest {
                     recorder,
                     new VisibilitySampler(scenario, recorder),
                     new ContainerViews(scenario, population.getLayout()),
-                    new ReceivedFrame()),
+                    new ReceivedFrame(),
+                    new Ground(WorldSettings.DEFAULTS),
+                    DriverFactory.NONE),
             population.getPlayers().getFirst(),
             new SilentGateway(),
             "token",

@@ -8,6 +8,7 @@ import dev.wildhearth.bench.bot.ShardCredentials;
 import dev.wildhearth.bench.result.ShardSummary;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,7 +40,8 @@ class CoordinatorTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 accessFile,
                 DEFINITION,
-                shard -> new ShardCredentials(List.of(), "", Map.of(1L, "token-" + shard.index())),
+                shard -> new ShardCredentials(
+                        List.of(), "", WorldSettings.DEFAULTS, Map.of(1L, "token-" + shard.index())),
                 index -> directory.resolve("shard-" + index));
         access = CoordinatorAccess.readFile(accessFile);
         server.admitShards();

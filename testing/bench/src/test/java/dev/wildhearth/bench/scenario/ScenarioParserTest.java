@@ -28,6 +28,7 @@ class ScenarioParserTest {
         "crowd,12000,12000",
         "faults,12000,12000",
         "upgrade,12000,12000",
+        "plugin,30,30",
         "tenfold,24000,120000",
         "dense,24000,24000",
         "overload,2000,2000",
@@ -47,6 +48,9 @@ class ScenarioParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            'plugin: {rules: {trade: {id: 1000}}}' | must not have the name of a built-in action
+            'plugin: {rules: {pay: {id: 1000, creates: {gold: 1}}}}' | must have item types
+            'plugin: {setup: []}' | requires plugin.bot_class
             colour: red | colour is an unknown field
             schema_version: 2 | schema_version must be 1: value=2
             world: {side_chunks: 64, height: 3} | world.height is an unknown field

@@ -1,6 +1,7 @@
 package dev.wildhearth.checker.format;
 
 import dev.wildhearth.codec.Tag;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -34,6 +35,16 @@ public sealed interface HistoryRecord {
     /** A viewer was still logged in when the history ended, and did not record its final view. */
     @Tag(4)
     record UnfinishedViewer(long playerId) implements HistoryRecord {}
+
+    /** The most items, by type, that one edit of a plug-in's rule may create and destroy. */
+    @Tag(40)
+    record PluginRule(int ruleId, List<ItemLimit> creationLimits, List<ItemLimit> destructionLimits)
+            implements HistoryRecord {}
+
+    record ItemLimit(int itemType, int maxCount) {
+        /** Stands for each type that has no limit of its own. */
+        public static final int ANY_ITEM_TYPE = 0;
+    }
 
     /** A statement about one resource, which is checked against that resource's stored history. */
     sealed interface Observation extends HistoryRecord {

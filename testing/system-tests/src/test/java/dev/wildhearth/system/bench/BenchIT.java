@@ -3,6 +3,7 @@ package dev.wildhearth.system.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.wildhearth.bench.cluster.Installation;
 import dev.wildhearth.bench.cluster.NodeRestarter;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.coordination.CoordinatorAccess;
@@ -14,6 +15,7 @@ import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.system.TestClusters;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -164,6 +166,44 @@ class BenchIT {
 
             assertThat(output).contains("group=town action=block_edit");
         }
+    }
+
+    /** The same jars in another directory stand for the previous release. */
+    @Test
+    void drivesAPluginOnItsOwnTerrainThroughAnUpgrade() throws IOException {
+        Path scenario = Files.writeString(
+                directory.resolve("scenario.yaml"),
+                Files.readString(SMOKE_SCENARIO.resolveSibling("plugin.yaml"))
+                        + "faults: [{phase: steady, type: upgrade}]\n");
+        Path libraryDirectory = Files.createDirectories(directory.resolve("previous/lib"));
+        for (String entry : Installation.CURRENT.classPath().split(File.pathSeparator, -1)) {
+            if (entry.endsWith(".jar")) {
+                Files.copy(
+                        Path.of(entry), libraryDirectory.resolve(Path.of(entry).getFileName()));
+            }
+        }
+        String jarPattern = System.getProperty("examples.jarPattern");
+        Path results = directory.resolve("results");
+
+        String output = runCommand(
+                        "bench",
+                        scenario,
+                        "--output=" + results,
+                        "--plugin=" + jarPattern.formatted("land-claims"),
+                        "--plugin=" + jarPattern.formatted("custom-world"),
+                        "--terrain=" + jarPattern.formatted("custom-world"),
+                        "--previous-release=" + libraryDirectory.getParent(),
+                        TestClusters.OPTIONS)
+                .output();
+
+        assertThat(results.resolve("report.json")).as(output).exists();
+        JsonNode report = Json.MAPPER.readTree(results.resolve("report.json").toFile());
+        assertThat(report.get("invariants")).as(output).isNotEmpty().allMatch(JsonNode::booleanValue);
+        assertThat(report.at("/faults/0/type").asText()).as(output).isEqualTo("upgrade");
+        assertThat(report.at("/summary/unplanned_process_exit_count").asDouble(-1))
+                .as(output)
+                .isZero();
+        assertThat(output).contains("group=settlers action=claim", "group=settlers action=release");
     }
 
     /** Returns once the coordinator of two shards has written its access file. */

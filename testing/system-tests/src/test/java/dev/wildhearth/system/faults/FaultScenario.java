@@ -83,6 +83,7 @@ final class FaultScenario {
                 new OutputDirectory(directory),
                 ClusterOptions.createDefaults(TestClusters.BASE_PORT, settings),
                 runningCluster,
+                List.of(),
                 0,
                 Optional.empty(),
                 Optional.empty(),
