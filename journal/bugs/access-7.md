@@ -75,8 +75,21 @@ rules store only in chunks and player records, whose sizes are bounded. So this 
 A plug-in that stores whatever a player sends is bounded only by the edit cost: 100 KiB/s, or 8.8 GB a day by calculation.
 A total would need an owner for each stored byte, which is a new feature and a new format.
 
-## Altered backups: reproduced, unchanged
+## Altered backups: fixed
 
 With a replaced jar, `backup verify` and `backup restore` failed with `checksum mismatch`. After `SHA256SUMS` was rewritten too, both
 succeeded and the worker ran the jar. That needs write access to a directory with mode 700, which no player has.
-A signature would need a key that outlives the cluster and is kept apart from the backup, which is a new feature.
+
+**Fix.** The administrator's credential signs `SHA256SUMS`, and a list beside each archived version of the plug-ins. A restore installs a jar, or reads a
+cluster file from the backup, only with `--authority` or `--accept-unsigned`.
+
+| Option | Outcome |
+|---|---|
+| A new Ed25519 key in the administrator's directory | Rejected. Upgraded clusters and read-only directories lack it, and its public half would be one more file to keep. |
+| **The administrator's certificate, checked against `keys/ca.crt`** | Chosen. Every host and client has that file, so it outlives the cluster. |
+| Relying on an archived version's name | Rejected. It is 64 bits of MD5, and the change file that names it is unsigned. |
+| Signing the files as they lie in the output | Rejected. An export takes an hour, in which a jar could be replaced. Code is hashed in a private directory, and a restore hashes its own copy. |
+| Signing change files too | Not done. They hold no code. |
+
+**Tests.** `BackupTest.refusesJarThatWasReplacedWithItsChecksum`, `signsNoJarThatWasReplacedDuringExport` and `loadsClusterFileFromBackupOnlyIfItIsSigned`;
+`ContinuousBackupTest.trustsArchivedPluginsOnlyWithTheirSignature`.

@@ -2,6 +2,8 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDigests;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,12 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** A backup directory. Each file's checksum is verified before its contents are used. */
+/** A backup directory. Each file's checksum is verified before its contents take effect. */
 public final class Backup {
     /** It sorts last in the checksum list, so verifying it also detects a truncated list. */
     static final String CONFIG_FILE_NAME = "source-cluster.yaml";
 
     static final String PLUGIN_PREFIX = "plugins/";
+
+    private static final int FIRST_SIGNED_FORMAT_VERSION = 3;
 
     private final ChecksumList checksums;
     private final Manifest manifest;
@@ -59,7 +63,47 @@ public final class Backup {
     }
 
     void readPartition(int partition, PartitionFile.ImageConsumer consumer) throws IOException {
-        PartitionFile.readResources(checksums.verifyFile(PartitionFile.formatName(partition)), consumer);
+        PartitionFile.readResources(checksums, partition, consumer);
+    }
+
+    ChecksumList getChecksums() {
+        return checksums;
+    }
+
+    /** Detects damage to the signature, which earlier formats lack. {@link BackupTrust} checks whose it is. */
+    void verifySignature() throws IOException {
+        if (manifest.formatVersion() >= FIRST_SIGNED_FORMAT_VERSION
+                && checksums.findSigner().isEmpty()) {
+            throw new BackupException("the signature is missing, damaged or of other checksums: file="
+                    + getDirectory().resolve(ChecksumList.SIGNATURE_FILE_NAME));
+        }
+    }
+
+    /**
+     * Loads the cluster file {@code file}. If it is in {@code backupDirectory}, it must be a full backup's, and {@code trust}
+     * must accept it as code.
+     */
+    public static ClusterConfig loadConfig(Path file, Path backupDirectory, BackupTrust trust) throws IOException {
+        Path absoluteFile = file.toAbsolutePath().normalize();
+        boolean isInBackup =
+                absoluteFile.startsWith(backupDirectory.toAbsolutePath().normalize())
+                        || (Files.exists(file) && file.toRealPath().startsWith(backupDirectory.toRealPath()));
+        if (!isInBackup || trust.acceptsUnsigned()) {
+            return ClusterConfig.load(file);
+        }
+        if (!absoluteFile.endsWith(CONFIG_FILE_NAME)) {
+            throw new BackupException(
+                    "no signature covers this cluster file; keep it outside the backup: config=" + file);
+        }
+        ChecksumList checksums = ChecksumList.readFrom(DurableFiles.getParent(absoluteFile));
+        trust.requireTrustedCode(file, List.of(checksums));
+        // The file could change between a check and a second read.
+        try (var directory = PrivateDirectory.create()) {
+            Path copy = directory.path().resolve(CONFIG_FILE_NAME);
+            DurableFiles.copyFile(absoluteFile, copy);
+            checksums.verifyDigest(CONFIG_FILE_NAME, FileDigests.computeSha256(copy));
+            return ClusterConfig.load(copy);
+        }
     }
 
     Optional<Path> verifyTerrainJar() throws IOException {

@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDigests;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
@@ -13,11 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,9 @@ public record BackupWriter(
     private static final String LOCK_FILE_NAME = ".lock";
 
     private static final Duration MAX_INTERRUPTION = Duration.ofMinutes(10);
+
+    /** The items of one partition, as the stores count them and as its file has them. */
+    private record PartitionItems(ItemCounter.Subtotal stored, ItemCounter.Subtotal saved) {}
 
     /**
      * Returns an interrupted backup that has made progress within {@link #MAX_INTERRUPTION}. The stores may keep its marker for
@@ -95,31 +99,38 @@ public record BackupWriter(
         }
         try (var _ = lockOutputDirectory(partialDirectory)) {
             Manifest initial = startOrResume(directory, partialDirectory);
-            var fileNames = new ArrayList<>(copyClusterFiles(directory));
+            SortedMap<String, String> digests = Collections.synchronizedSortedMap(copyClusterFiles(directory));
+            var checksums = new ChecksumList(directory, digests);
             int partitionCount = snapshot.world().partitionCount();
             Runnable onExported = progress.startPhase(ProgressListener.Phase.EXPORTING, partitionCount);
-            var counter = new ItemCounter();
-            ParallelTasks.runTasks(partitionCount, threadCount, partition -> {
-                        exportPartition(partition, directory, partialDirectory);
-                        ItemCounter.Subtotal subtotal = snapshot.countItems(partition);
-                        onExported.run();
-                        return subtotal;
-                    })
-                    .forEach(counter::addSubtotal);
-            IntStream.range(0, partitionCount)
-                    .mapToObj(PartitionFile::formatName)
-                    .forEach(fileNames::add);
-            Manifest manifest = createManifest(initial.createdAt(), initial.getHostTime(), counter);
-            manifest.writeTo(directory);
-            fileNames.add(Manifest.FILE_NAME);
-            ChecksumList checksums = ChecksumList.computeFor(directory, fileNames);
+            Manifest manifest;
             try {
-                var _ = RestorePoint.of(new Backup(checksums)).verifyContents(progress);
+                var storedItems = new ItemCounter();
+                var savedItems = new ItemCounter();
+                for (PartitionItems items : ParallelTasks.runTasks(partitionCount, threadCount, partition -> {
+                    digests.put(
+                            PartitionFile.formatName(partition),
+                            exportPartition(partition, directory, partialDirectory));
+                    var result =
+                            new PartitionItems(snapshot.countItems(partition), countSavedItems(checksums, partition));
+                    onExported.run();
+                    return result;
+                })) {
+                    storedItems.addSubtotal(items.stored());
+                    savedItems.addSubtotal(items.saved());
+                }
+                manifest = createManifest(initial.createdAt(), initial.getHostTime(), storedItems);
+                manifest.writeTo(directory);
+                digests.put(Manifest.FILE_NAME, FileDigests.computeSha256(directory.resolve(Manifest.FILE_NAME)));
+                var backup = new Backup(checksums);
+                backup.getManifest().verifyCensus(savedItems);
+                var _ = backup.verifyPluginJars();
+                var _ = backup.verifyTerrainJar();
             } catch (BackupException e) {
                 deleteOutput(directory);
                 throw e;
             }
-            checksums.writeFile();
+            checksums.writeFiles(BackupSigner.loadFrom(source));
             DurableFiles.deleteRecursively(partialDirectory);
             return manifest;
         }
@@ -165,29 +176,45 @@ public record BackupWriter(
                 counter.toCensus(snapshot.position()));
     }
 
-    private Set<String> copyClusterFiles(Path directory) {
-        DurableFiles.copyFile(source.getConfigFile(), directory.resolve(Backup.CONFIG_FILE_NAME));
-        Path pluginDirectory = directory.resolve(Backup.PLUGIN_PREFIX);
-        DurableFiles.deleteRecursively(pluginDirectory);
-        snapshot.copyPlugins(pluginDirectory);
-        var fileNames = new TreeSet<>(Set.of(Backup.CONFIG_FILE_NAME));
-        if (snapshot.world().hasTerrainPlugin()) {
-            DurableFiles.copyFile(TerrainJar.getFile(source), directory.resolve(TerrainJar.FILE_NAME));
-            fileNames.add(TerrainJar.FILE_NAME);
+    /** Returns the digests by file name. */
+    private SortedMap<String, String> copyClusterFiles(Path directory) throws IOException {
+        try (var originals = PrivateDirectory.create()) {
+            Path pluginDirectory = originals.path().resolve(Backup.PLUGIN_PREFIX);
+            snapshot.copyPlugins(pluginDirectory);
+            SortedMap<String, String> digests =
+                    ChecksumList.computeJarDigests(ClusterDirectory.listJars(pluginDirectory));
+            var filesByName = new TreeMap<>(Map.of(Backup.CONFIG_FILE_NAME, source.getConfigFile()));
+            if (snapshot.world().hasTerrainPlugin()) {
+                filesByName.put(TerrainJar.FILE_NAME, TerrainJar.getFile(source));
+            }
+            for (Map.Entry<String, Path> file : filesByName.entrySet()) {
+                Path original = originals.path().resolve(file.getKey());
+                DurableFiles.copyFile(file.getValue(), original);
+                digests.put(file.getKey(), FileDigests.computeSha256(original));
+            }
+            DurableFiles.deleteRecursively(directory.resolve(Backup.PLUGIN_PREFIX));
+            digests.keySet()
+                    .forEach(name -> DurableFiles.copyFile(originals.path().resolve(name), directory.resolve(name)));
+            return digests;
         }
-        ClusterDirectory.listJars(pluginDirectory)
-                .forEach(jar -> fileNames.add(Backup.PLUGIN_PREFIX + jar.getFileName()));
-        return fileNames;
     }
 
-    private void exportPartition(int partition, Path directory, Path partialDirectory)
+    /** Reads a partition's file back, which also verifies its checksums and decodes every resource. */
+    private static ItemCounter.Subtotal countSavedItems(ChecksumList checksums, int partition) throws IOException {
+        var counter = new ItemCounter();
+        PartitionFile.readResources(checksums, partition, image -> counter.addResource(image.toResource()));
+        return counter.toSubtotal();
+    }
+
+    /** Returns the digest of the partition's file. */
+    private String exportPartition(int partition, Path directory, Path partialDirectory)
             throws IOException, InterruptedException {
         String fileName = PartitionFile.formatName(partition);
         if (Files.exists(directory.resolve(fileName))) {
-            return;
+            return FileDigests.computeSha256(directory.resolve(fileName));
         }
         int activeThreadCount = Math.min(threadCount, snapshot.world().partitionCount());
-        PartitionFile.writeResources(partialDirectory.resolve(fileName), startKey -> {
+        String digest = PartitionFile.writeResources(partialDirectory.resolve(fileName), startKey -> {
             long startNanos = System.nanoTime();
             StoreAdminProtocol.ExportPage page = snapshot.exportPage(partition, startKey);
             long byteCount = page.images().stream()
@@ -199,5 +226,6 @@ public record BackupWriter(
             return page;
         });
         DurableFiles.renameDirectory(partialDirectory.resolve(fileName), directory.resolve(fileName));
+        return digest;
     }
 }

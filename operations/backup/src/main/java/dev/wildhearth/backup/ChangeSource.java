@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.plugin.PluginActivation;
+import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,9 @@ import java.util.Optional;
 /** A running world, as a continuous backup reads it. All methods may block, and any thread may call them. */
 public interface ChangeSource {
     WorldSettings getWorld();
+
+    /** Returns the directory with the administrator's credential. */
+    ClusterDirectory getDirectory();
 
     /** The result includes every edit that was saved before this call. */
     LogHead fetchHead();

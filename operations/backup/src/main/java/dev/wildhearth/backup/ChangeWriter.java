@@ -104,13 +104,7 @@ final class ChangeWriter {
     }
 
     private RolloutStart archivePlugins(Backup backup) throws IOException {
-        List<Path> jars = backup.verifyPluginJars();
-        String version = backup.computePluginVersion();
-        series.getPluginArchive()
-                .saveVersion(
-                        version,
-                        directory ->
-                                jars.forEach(jar -> DurableFiles.copyFile(jar, directory.resolve(jar.getFileName()))));
+        String version = series.getPluginArchive().copyVersion(backup);
         Manifest manifest = backup.getManifest();
         return new RolloutStart(manifest.rolloutNumber(), version, 0, manifest.getPosition(), 0);
     }
@@ -162,11 +156,10 @@ final class ChangeWriter {
     }
 
     /** The jars of the first of {@code rollouts} were saved earlier. */
-    private void saveJars(List<RolloutStart> rollouts) {
+    private void saveJars(List<RolloutStart> rollouts) throws IOException {
         for (RolloutStart rollout : rollouts.subList(1, rollouts.size())) {
             try {
-                series.getPluginArchive()
-                        .saveVersion(rollout.version(), directory -> source.copyPlugins(rollout.version(), directory));
+                series.getPluginArchive().fetchVersion(rollout.version(), source);
             } catch (ClusterException e) {
                 // Workers delete old versions. Only the restores that need such a version fail.
                 if (rollout.equals(rollouts.getLast())) {

@@ -14,6 +14,7 @@ import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,6 +59,11 @@ public final class ClusterSource implements ChangeSource {
     @Override
     public WorldSettings getWorld() {
         return session.getWorld();
+    }
+
+    @Override
+    public ClusterDirectory getDirectory() {
+        return cluster.getDirectory();
     }
 
     @Override

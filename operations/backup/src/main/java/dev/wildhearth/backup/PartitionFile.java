@@ -5,6 +5,8 @@ import com.github.luben.zstd.ZstdOutputStream;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.disk.FileDigests;
 import dev.wildhearth.world.ResourceImage;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,6 +15,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -42,8 +48,11 @@ final class PartitionFile {
         return String.valueOf(file.getFileName()).matches("partition-\\d+\\.zst");
     }
 
-    static void writeResources(Path file, PageSource source) throws IOException, InterruptedException {
-        try (var output = new DataOutputStream(new ZstdOutputStream(Files.newOutputStream(file)).setChecksum(true))) {
+    /** Returns the SHA-256 digest of the durable file. */
+    static String writeResources(Path file, PageSource source) throws IOException, InterruptedException {
+        MessageDigest digest = FileDigests.createSha256();
+        try (var output = new DataOutputStream(
+                new ZstdOutputStream(new DigestOutputStream(Files.newOutputStream(file), digest)).setChecksum(true))) {
             Optional<Long> nextKey = Optional.of(0L);
             while (nextKey.isPresent()) {
                 StoreAdminProtocol.ExportPage page = source.fetchPage(nextKey.get());
@@ -57,19 +66,40 @@ final class PartitionFile {
         try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.force(true);
         }
+        return HexFormat.of().formatHex(digest.digest());
     }
 
-    static void readResources(Path file, ImageConsumer consumer) throws IOException {
-        try (var input = new DataInputStream(new ZstdInputStream(Files.newInputStream(file)))) {
+    /** Reads the file once, so what {@code consumer} has received is known to be right only after a normal return. */
+    static void readResources(ChecksumList checksums, int partition, ImageConsumer consumer) throws IOException {
+        String fileName = formatName(partition);
+        MessageDigest digest = FileDigests.createSha256();
+        try (var input = new DataInputStream(new ZstdInputStream(
+                new DigestInputStream(Files.newInputStream(checksums.directory().resolve(fileName)), digest)))) {
             for (int length = input.readInt(); length != 0; length = input.readInt()) {
-                for (ResourceImage image : PAGE_CODEC.decode(input.readNBytes(length))) {
+                for (ResourceImage image : PAGE_CODEC.decode(readPage(input, length))) {
                     consumer.accept(image);
                 }
             }
             // Reaching the end of the stream verifies the Zstandard checksum.
             if (input.read() >= 0) {
-                throw new BackupException("data follows the last page: file=" + file);
+                throw new BackupException("data follows the last page: file=" + fileName);
             }
+        } catch (IOException | RuntimeException e) {
+            // Damage can cause any failure of the decoding or of the consumer, and is the more useful message.
+            if (!Thread.currentThread().isInterrupted()) {
+                var _ = checksums.verifyFile(fileName);
+            }
+            throw e;
         }
+        checksums.verifyDigest(fileName, HexFormat.of().formatHex(digest.digest()));
+    }
+
+    private static byte[] readPage(DataInputStream input, int length) throws IOException {
+        if (length < 0 || length > Protocol.MAX_MESSAGE_BYTES) {
+            throw new BackupException("a page has an invalid length: length=" + length);
+        }
+        byte[] page = new byte[length];
+        input.readFully(page);
+        return page;
     }
 }

@@ -3,27 +3,47 @@ package dev.wildhearth.backup;
 import dev.wildhearth.launcher.plugin.PluginStore;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
 
 /** The versions of the plug-ins that the change files of a series name, each a directory of jars. */
 record PluginArchive(Path directory) {
-    /** Calls {@code writer} with an empty directory, unless an intact copy of {@code version} is stored. */
-    void saveVersion(String version, Consumer<Path> writer) {
-        Path versionDirectory = directory.resolve(version);
-        // The threads that save new changes and fill a gap may need the same version.
-        synchronized (PluginArchive.class) {
-            if (!PluginStore.hasVersion(versionDirectory, version)) {
-                Path partialDirectory = directory.resolve(".partial");
-                DurableFiles.deleteRecursively(partialDirectory);
-                DurableFiles.createDirectories(partialDirectory);
-                writer.accept(partialDirectory);
-                // Object stores keep no empty directory, which a version without jars would be.
-                DurableFiles.replaceFile(partialDirectory.resolve("version"), version + "\n");
-                DurableFiles.deleteRecursively(versionDirectory);
-                DurableFiles.renameDirectory(partialDirectory, versionDirectory);
+    private interface Writer {
+        void writeFiles(Path outputDirectory) throws IOException;
+    }
+
+    /** Stores and signs the jars that {@code source} has as {@code version}, unless an intact copy is stored. */
+    void fetchVersion(String version, ChangeSource source) throws IOException {
+        saveVersion(version, outputDirectory -> {
+            try (var originals = PrivateDirectory.create()) {
+                source.copyPlugins(version, originals.path());
+                List<Path> jars = ClusterDirectory.listJars(originals.path());
+                copyJars(jars, outputDirectory);
+                new ChecksumList(outputDirectory, ChecksumList.computeJarDigests(jars))
+                        .writeFiles(BackupSigner.loadFrom(source.getDirectory()));
             }
+        });
+    }
+
+    /** Stores the jars of {@code backup}, and returns their version. They keep its signature, since they may be altered. */
+    String copyVersion(Backup backup) throws IOException {
+        List<Path> jars = backup.verifyPluginJars();
+        String version = backup.computePluginVersion();
+        saveVersion(version, outputDirectory -> {
+            copyJars(jars, outputDirectory);
+            backup.getChecksums().copyFiles(outputDirectory);
+        });
+        return version;
+    }
+
+    /** Returns the list that was stored with {@code version}. Earlier releases stored none. */
+    Optional<ChecksumList> findChecksums(String version) {
+        try {
+            return Optional.of(ChecksumList.readFrom(directory.resolve(version)));
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 
@@ -35,5 +55,27 @@ record PluginArchive(Path directory) {
                             .formatted(version, versionDirectory));
         }
         return ClusterDirectory.listJars(versionDirectory);
+    }
+
+    /** Calls {@code writer} with an empty directory, unless an intact copy of {@code version} is stored. */
+    private void saveVersion(String version, Writer writer) throws IOException {
+        Path versionDirectory = directory.resolve(version);
+        // The threads that save new changes and fill a gap may need the same version.
+        synchronized (PluginArchive.class) {
+            if (!PluginStore.hasVersion(versionDirectory, version)) {
+                Path partialDirectory = directory.resolve(".partial");
+                DurableFiles.deleteRecursively(partialDirectory);
+                DurableFiles.createDirectories(partialDirectory);
+                writer.writeFiles(partialDirectory);
+                // Object stores keep no empty directory, which a version without jars would be.
+                DurableFiles.replaceFile(partialDirectory.resolve("version"), version + "\n");
+                DurableFiles.deleteRecursively(versionDirectory);
+                DurableFiles.renameDirectory(partialDirectory, versionDirectory);
+            }
+        }
+    }
+
+    private static void copyJars(List<Path> jars, Path outputDirectory) {
+        jars.forEach(jar -> DurableFiles.copyFile(jar, outputDirectory.resolve(jar.getFileName())));
     }
 }

@@ -1,9 +1,12 @@
 package dev.wildhearth.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Resource;
@@ -11,10 +14,13 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The world at one log position: a full backup, and the changes after it. */
 public final class RestorePoint {
@@ -24,6 +30,9 @@ public final class RestorePoint {
 
     /** The items of one partition in the full backup, and at the point's position. */
     record Subtotals(ItemCounter.Subtotal base, ItemCounter.Subtotal result) {}
+
+    /** A jar of the backup, with its name in a cluster directory and the SHA-256 digest that was found trustworthy. */
+    record CodeFile(Path source, String name, String digest) {}
 
     private final Backup base;
     private final List<ChangeFile> changeFiles;
@@ -106,6 +115,7 @@ public final class RestorePoint {
      */
     public Census verifyContents(ProgressListener progress) throws IOException {
         var _ = requireClusterVersion();
+        base.verifySignature();
         var _ = base.verifyPluginJars();
         for (String version : listPluginVersions()) {
             var _ = getPluginArchive().verifyJars(version);
@@ -131,6 +141,58 @@ public final class RestorePoint {
             }
             throw e;
         }
+    }
+
+    /** Fails unless {@code trust} accepts the full backup, and every version of the plug-ins up to this point, or
+     * the point was pruned. */
+    public void verifySignatures(BackupTrust trust) throws IOException {
+        try {
+            trust.requireTrustedData(base.getChecksums());
+            for (String version : listPluginVersions()) {
+                var _ = requireTrustedJars(getPluginArchive().verifyJars(version), Optional.of(version), trust);
+            }
+        } catch (IOException e) {
+            if (!base.isPruned()) {
+                throw e;
+            }
+        }
+    }
+
+    /** Returns the code that a restore installs, if {@code trust} accepts it and the full backup. */
+    List<CodeFile> listTrustedCode(BackupTrust trust) throws IOException {
+        trust.requireTrustedData(base.getChecksums());
+        List<CodeFile> files = requireTrustedJars(
+                verifyPluginJars(), plugins.requireRollout(position).map(RolloutStart::version), trust);
+        Optional<Path> terrainJar = base.verifyTerrainJar();
+        if (terrainJar.isPresent()) {
+            trust.requireTrustedCode(terrainJar.get(), List.of(base.getChecksums()));
+            files.add(new CodeFile(
+                    terrainJar.get(),
+                    TerrainJar.FILE_NAME,
+                    requireNonNull(base.getChecksums().digestsByFileName().get(TerrainJar.FILE_NAME))));
+        }
+        return files;
+    }
+
+    /** The full backup's list counts for an archived version too, so that each new one renews the current jars' signature. */
+    private List<CodeFile> requireTrustedJars(List<Path> jars, Optional<String> archivedVersion, BackupTrust trust)
+            throws IOException {
+        var files = new ArrayList<CodeFile>();
+        if (jars.isEmpty()) {
+            return files;
+        }
+        Path directory = DurableFiles.getParent(jars.getFirst());
+        Map<String, String> digests = ChecksumList.computeJarDigests(jars);
+        trust.requireTrustedCode(
+                directory,
+                Stream.concat(
+                                Stream.of(base.getChecksums()),
+                                archivedVersion.flatMap(getPluginArchive()::findChecksums).stream())
+                        .filter(checksums -> checksums.hasPlugins(digests))
+                        .toList());
+        digests.forEach((name, digest) -> files.add(
+                new CodeFile(directory.resolve(name.substring(Backup.PLUGIN_PREFIX.length())), name, digest)));
+        return files;
     }
 
     /** Returns the jars that the workers ran at this point. */

@@ -1,18 +1,19 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.launcher.ClusterInitializer;
-import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.launcher.plugin.InitialDeployment;
 import dev.wildhearth.launcher.plugin.RestoredPlugins;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDigests;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Creates a new cluster directory from a backup. It builds and verifies everything in a staging directory, which it then
@@ -20,7 +21,7 @@ import java.nio.file.Path;
  *
  * @param loadsStores if false, each store waits for a {@link StoreLoader} on its own host
  */
-public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener progress) {
+public record Restorer(RestorePoint point, BackupTrust trust, boolean loadsStores, ProgressListener progress) {
     private static final String REQUEST_FILE_NAME = "request";
     private static final String LOCK_FILE_NAME = "restore.lock";
     private static final String RESULT_FILE_NAME = "result";
@@ -28,6 +29,7 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
     /** Returns the settings of the restored world. {@code config} lists the new cluster's hosts and settings. */
     public WorldSettings restoreCluster(ClusterDirectory target, ClusterConfig config) throws IOException {
         var _ = point.requireClusterVersion();
+        List<RestorePoint.CodeFile> code = point.listTrustedCode(trust);
         Path stagingDirectory = Path.of(target.root() + ".restoring");
         if (Files.exists(target.root()) && !isResultOf(stagingDirectory, target)) {
             throw new BackupException("a restore needs a directory that does not exist: dir=" + target.root());
@@ -37,7 +39,7 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         try (var _ = lockStagingDirectory(stagingDirectory)) {
             try {
                 if (!isResultOf(stagingDirectory, target)) {
-                    ClusterDirectory staged = stageCluster(stagingDirectory, restoredConfig);
+                    ClusterDirectory staged = stageCluster(stagingDirectory, restoredConfig, code);
                     if (loadsStores) {
                         var _ = new StoreLoader(point, staged).loadStores(progress);
                     }
@@ -99,11 +101,13 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
     }
 
     /** Keeps the cluster of an interrupted restore with the same point and configuration. */
-    private ClusterDirectory stageCluster(Path stagingDirectory, ClusterConfig config) throws IOException {
+    private ClusterDirectory stageCluster(Path stagingDirectory, ClusterConfig config, List<RestorePoint.CodeFile> code)
+            throws IOException {
         Path stagedRoot = stagingDirectory.resolve("cluster");
         Path requestFile = stagingDirectory.resolve(REQUEST_FILE_NAME);
         // By default, each attempt selects other ports.
-        String request = point.describeContents() + " plugin_version=" + point.findPluginVersion() + "\n"
+        String request = point.describeContents() + " plugin_version=" + point.findPluginVersion() + " code_digests="
+                + code.stream().map(RestorePoint.CodeFile::digest).toList() + "\n"
                 + config.withBasePort(1).toYaml();
         if (Files.exists(stagedRoot)
                 && Files.exists(requestFile)
@@ -117,9 +121,12 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         DurableFiles.deleteRecursively(stagedRoot);
         ClusterDirectory staged =
                 ClusterInitializer.initializeCluster(stagedRoot, config, point.requireClusterVersion());
-        point.getBase().verifyTerrainJar().ifPresent(jar -> DurableFiles.copyFile(jar, TerrainJar.getFile(staged)));
-        for (Path jar : point.verifyPluginJars()) {
-            DurableFiles.copyFile(jar, stagedRoot.resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
+        for (RestorePoint.CodeFile file : code) {
+            Path copy = stagedRoot.resolve(file.name());
+            DurableFiles.copyFile(file.source(), copy);
+            if (!FileDigests.computeSha256(copy).equals(file.digest())) {
+                throw new BackupException("a jar changed during the restore: file=" + file.source());
+            }
         }
         if (point.hasDeployedPlugins()) {
             new InitialDeployment(staged).writeInstalledJars();

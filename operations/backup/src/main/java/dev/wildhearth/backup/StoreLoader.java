@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.chunkstore.rebuild.PartitionImporter;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.chunkstore.storage.StoreIdentity;
 import dev.wildhearth.cluster.log.InitialMapFile;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.store.ItemCounter;
@@ -21,9 +22,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +43,13 @@ public final class StoreLoader {
     private static final String RESULT_PREFIX = "partition-";
     private static final Codec<RestorePoint.Subtotals> SUBTOTALS_CODEC = Codecs.derive(RestorePoint.Subtotals.class);
     private static final Codec<ItemCounter.Subtotal> SUBTOTAL_CODEC = Codecs.derive(ItemCounter.Subtotal.class);
+
+    /** The open database of a store that is being loaded. */
+    private record Target(RocksRowStore rows, Path progressDirectory) {
+        Path getResultFile(int partition) {
+            return progressDirectory.resolve(RESULT_PREFIX + partition);
+        }
+    }
 
     private final RestorePoint point;
     private final ClusterDirectory directory;
@@ -77,15 +88,26 @@ public final class StoreLoader {
                 pendingStores.stream()
                         .mapToInt(store -> listPartitions(store).size())
                         .sum());
-        var subtotalsByPartition = new TreeMap<Integer, RestorePoint.Subtotals>();
-        ParallelTasks.runTasks(
-                        pendingStores.size(),
-                        ParallelTasks.CORE_COUNT,
-                        index -> loadStore(pendingStores.get(index), onLoaded))
-                .forEach(subtotalsByPartition::putAll);
+        List<RestorePoint.Subtotals> subtotals;
+        try (var resources = new ResourceStack()) {
+            var targetsByPartition = new TreeMap<Integer, List<Target>>();
+            for (NodeId store : pendingStores) {
+                Target target = openTarget(store, resources);
+                listPartitions(store)
+                        .forEach(partition -> targetsByPartition
+                                .computeIfAbsent(partition, _ -> new ArrayList<>())
+                                .add(target));
+            }
+            List<Map.Entry<Integer, List<Target>>> tasks = List.copyOf(targetsByPartition.entrySet());
+            subtotals = ParallelTasks.runTasks(
+                    tasks.size(),
+                    ParallelTasks.CORE_COUNT,
+                    index -> loadPartition(
+                            tasks.get(index).getKey(), tasks.get(index).getValue(), onLoaded));
+        }
         // The manifest has no census of a part of the world.
-        if (subtotalsByPartition.size() == world.partitionCount()) {
-            var _ = point.verifyCensus(List.copyOf(subtotalsByPartition.values()));
+        if (subtotals.size() == world.partitionCount()) {
+            var _ = point.verifyCensus(subtotals);
         }
         for (NodeId store : pendingStores) {
             new VersionFiles(new FileDisk(directory.getBootstrapDirectory(store))).writeActiveVersion(clusterVersion);
@@ -94,7 +116,7 @@ public final class StoreLoader {
         return pendingStores;
     }
 
-    private Map<Integer, RestorePoint.Subtotals> loadStore(NodeId store, Runnable onLoaded) throws IOException {
+    private Target openTarget(NodeId store, ResourceStack resources) throws IOException {
         Path progressDirectory = directory.getPendingRestoreDirectory(store);
         String expectedPoint = DurableFiles.readText(progressDirectory.resolve(POINT_FILE_NAME));
         if (!expectedPoint.equals(point.describeContents())) {
@@ -102,25 +124,18 @@ public final class StoreLoader {
                     "the cluster was restored from another backup or position: expected=[%s] actual=[%s]"
                             .formatted(expectedPoint, point.describeContents()));
         }
-        var subtotalsByPartition = new TreeMap<Integer, RestorePoint.Subtotals>();
-        try (var _ = ProcessLock.tryAcquire(progressDirectory.resolve("lock"))
-                        .orElseThrow(() -> new BackupException("another command is loading the store: id=" + store));
-                var rows = openDatabase(store)) {
-            if (rows.getRepairCount() > 0 || rows.hasQuarantine()) {
-                throw new BackupException("a partly loaded store is damaged; start the restore anew: directory="
-                        + directory.getBootstrapDirectory(store));
-            }
-            for (int partition : listPartitions(store)) {
-                Path resultFile = progressDirectory.resolve(RESULT_PREFIX + partition);
-                if (!Files.exists(resultFile)) {
-                    byte[] result = SUBTOTALS_CODEC.encode(loadPartition(rows, partition, progressDirectory));
-                    DurableFiles.replaceFile(resultFile, new ByteArrayInputStream(result));
-                }
-                subtotalsByPartition.put(partition, SUBTOTALS_CODEC.decode(DurableFiles.readBytes(resultFile)));
-                onLoaded.run();
-            }
+        ProcessLock lock = ProcessLock.tryAcquire(progressDirectory.resolve("lock"))
+                .orElseThrow(() -> new BackupException("another command is loading the store: id=" + store));
+        resources.addResource(lock::close);
+        RocksRowStore rows = openDatabase(store);
+        resources.addResource(rows);
+        if (rows.getRepairCount() > 0 || rows.hasQuarantine()) {
+            throw new BackupException("a partly loaded store is damaged; start the restore anew: directory="
+                    + directory.getBootstrapDirectory(store));
         }
-        return subtotalsByPartition;
+        StoreIdentity.verifyIdentity(rows, world);
+        StoreIdentity.writeIdentity(rows, world);
+        return new Target(rows, progressDirectory);
     }
 
     /** Discards an interrupted load from another full backup, whose subtotals and encodings differ. */
@@ -140,15 +155,42 @@ public final class StoreLoader {
         return new RocksRowStore(directory.getBootstrapDirectory(store), world.partitionCount(), DATABASE_MEMORY_BYTES);
     }
 
-    /** The rows of an interrupted attempt are overwritten with equal ones. */
-    private RestorePoint.Subtotals loadPartition(RocksRowStore rows, int partition, Path temporaryDirectory)
+    /** Reads {@code partition} once for all of {@code targets} that lack it. */
+    private RestorePoint.Subtotals loadPartition(int partition, List<Target> targets, Runnable onLoaded)
             throws IOException {
-        var importer = new PartitionImporter(rows, world, partition);
-        RestorePoint.Subtotals subtotals = point.readPartition(partition, temporaryDirectory, importer::addResource);
-        if (!Arrays.equals(SUBTOTAL_CODEC.encode(importer.completeCopy()), SUBTOTAL_CODEC.encode(subtotals.result()))) {
-            throw new BackupException("a copy has other items than were written to it: partition=" + partition);
+        try (var resources = new ResourceStack()) {
+            var importers = new LinkedHashMap<Target, PartitionImporter>();
+            for (Target target : targets) {
+                if (!Files.exists(target.getResultFile(partition))) {
+                    var importer = new PartitionImporter(target.rows(), world, partition);
+                    resources.addResource(importer::close);
+                    importers.put(target, importer);
+                }
+            }
+            if (!importers.isEmpty()) {
+                importPartition(partition, importers);
+            }
         }
-        return subtotals;
+        targets.forEach(_ -> onLoaded.run());
+        return SUBTOTALS_CODEC.decode(DurableFiles.readBytes(targets.getFirst().getResultFile(partition)));
+    }
+
+    private void importPartition(int partition, SequencedMap<Target, PartitionImporter> importers) throws IOException {
+        RestorePoint.Subtotals subtotals =
+                point.readPartition(partition, importers.firstEntry().getKey().progressDirectory(), image -> {
+                    for (PartitionImporter importer : importers.values()) {
+                        importer.addResource(image);
+                    }
+                });
+        byte[] expectedItems = SUBTOTAL_CODEC.encode(subtotals.result());
+        for (Map.Entry<Target, PartitionImporter> entry : importers.entrySet()) {
+            if (!Arrays.equals(SUBTOTAL_CODEC.encode(entry.getValue().completeCopy()), expectedItems)) {
+                throw new BackupException("a copy has other items than were written to it: partition=" + partition);
+            }
+            DurableFiles.replaceFile(
+                    entry.getKey().getResultFile(partition),
+                    new ByteArrayInputStream(SUBTOTALS_CODEC.encode(subtotals)));
+        }
     }
 
     private List<Integer> listPartitions(NodeId store) {

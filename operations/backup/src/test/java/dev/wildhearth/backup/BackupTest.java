@@ -13,7 +13,10 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
-import dev.wildhearth.testing.KnownBug;
+import dev.wildhearth.runtime.disk.FileDigests;
+import dev.wildhearth.runtime.node.NodeRuntime;
+import dev.wildhearth.runtime.tls.CertificateAuthority;
+import dev.wildhearth.runtime.tls.Credential;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +27,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +45,8 @@ class BackupTest {
     private ClusterDirectory source;
     private ClusterDirectory target;
     private ClusterConfig config;
+    private CertificateAuthority authority;
+    private BackupTrust trust;
 
     @BeforeEach
     void writeBackup() throws Exception {
@@ -48,6 +55,8 @@ class BackupTest {
         target = new ClusterDirectory(root.resolve("target"));
         config = new ClusterSpec(3, 5, 1, 1, 3, 16_000, false, Map.of()).createConfig(target.getConfigFile());
         source.saveConfig(config);
+        authority = TestKeys.createKeys(source);
+        trust = TestKeys.loadTrust(source);
         DurableFiles.replaceFile(source.root().resolve("plugins/rules.jar"), "jar that no worker runs");
         new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, 3, NO_PROGRESS)
                 .writeBackup(backupDirectory);
@@ -59,7 +68,7 @@ class BackupTest {
         try (Stream<Path> paths = Files.walk(backupDirectory)) {
             files = paths.filter(Files::isRegularFile).toList();
         }
-        assertThat(files).hasSize(8);
+        assertThat(files).hasSize(9);
         for (Path file : files) {
             byte[] original = Files.readAllBytes(file);
             byte[] modified = original.clone();
@@ -184,7 +193,7 @@ class BackupTest {
     @Test
     void storeStartsOnlyAfterItsLoadWhichResumes() throws IOException {
         RestorePoint point = RestorePoint.of(Backup.open(backupDirectory));
-        new Restorer(point, false, NO_PROGRESS).restoreCluster(target, config);
+        new Restorer(point, trust, false, NO_PROGRESS).restoreCluster(target, config);
         NodeId store = config.getNodes(Role.CHUNKSTORE).getFirst();
         config.getNodes(Role.CHUNKSTORE).stream()
                 .skip(1)
@@ -199,20 +208,76 @@ class BackupTest {
                 }))
                 .hasMessage("interrupted");
         assertThatThrownBy(() -> target.lockDataDirectory(store)).hasMessageContaining("backup load");
-        Files.delete(backupDirectory.resolve(PartitionFile.formatName(0)));
+        List<Integer> loadedPartitions = IntStream.range(0, WORLD.partitionCount())
+                .filter(partition ->
+                        Files.exists(target.getPendingRestoreDirectory(store).resolve("partition-" + partition)))
+                .boxed()
+                .toList();
+        Files.delete(backupDirectory.resolve(PartitionFile.formatName(loadedPartitions.getFirst())));
 
         assertThat(new StoreLoader(point, target).loadStores(NO_PROGRESS)).containsExactly(store);
         target.lockDataDirectory(store).close();
     }
 
     @Test
-    @KnownBug(id = "access-7", failure = "Expecting code to raise a throwable")
     void refusesJarThatWasReplacedWithItsChecksum() throws IOException {
-        Manifest manifest = Backup.open(backupDirectory).getManifest();
         Files.writeString(backupDirectory.resolve("plugins/rules.jar"), "other rules");
-        replaceManifest(manifest);
+        String signature = Files.readString(backupDirectory.resolve(ChecksumList.SIGNATURE_FILE_NAME));
+        updateChecksums();
+        Files.writeString(backupDirectory.resolve(ChecksumList.SIGNATURE_FILE_NAME), signature);
+        assertUntrusted();
 
-        assertThatThrownBy(this::verifyBackup).isInstanceOf(BackupException.class);
+        Files.delete(backupDirectory.resolve(ChecksumList.SIGNATURE_FILE_NAME));
+        assertUntrusted();
+
+        // The administrator of another authority, and a node of the right one.
+        for (Credential credential : List.of(
+                CertificateAuthority.generate().issueCredential(NodeRuntime.ADMIN_ID.toString(), List.of()),
+                authority.issueCredential("worker-0", List.of()))) {
+            ChecksumList.readFrom(backupDirectory).writeFiles(new BackupSigner(credential));
+            assertUntrusted();
+        }
+    }
+
+    @Test
+    void restoresJarsOnlyWithAuthorityOrExplicitAcceptance() throws IOException {
+        trust = BackupTrust.NO_CODE;
+        assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("--authority");
+
+        Files.delete(backupDirectory.resolve(ChecksumList.SIGNATURE_FILE_NAME));
+        trust = BackupTrust.ANY_CODE;
+        restoreCluster(config);
+
+        assertThat(target.root().resolve("plugins/rules.jar")).hasContent("rules");
+    }
+
+    @Test
+    void signsNoJarThatWasReplacedDuringExport() {
+        Path output = root.resolve("second");
+        var writer = new BackupWriter(
+                new InMemorySnapshot(WORLD, 10, 20, 20),
+                source,
+                1 << 20,
+                1,
+                (_, _, _) -> DurableFiles.replaceFile(output.resolve("plugins/rules.jar"), "other rules"));
+
+        assertThatThrownBy(() -> writer.writeBackup(output)).hasMessageContaining("checksum mismatch");
+    }
+
+    @Test
+    void loadsClusterFileFromBackupOnlyIfItIsSigned() throws IOException {
+        Path file = backupDirectory.resolve(Backup.CONFIG_FILE_NAME);
+        assertThat(Backup.loadConfig(file, backupDirectory, trust).toYaml()).isEqualTo(config.toYaml());
+        assertThatThrownBy(() -> Backup.loadConfig(file, backupDirectory, BackupTrust.NO_CODE))
+                .hasMessageContaining("--authority");
+
+        Files.writeString(file, config.toYaml() + "jvm: {options: {all: [-Xmx1g]}}\n");
+
+        assertThatThrownBy(() -> Backup.loadConfig(file, backupDirectory, trust))
+                .hasMessageContaining("checksum mismatch");
+        assertThat(Backup.loadConfig(source.getConfigFile(), backupDirectory, BackupTrust.NO_CODE)
+                        .toYaml())
+                .isEqualTo(config.toYaml());
     }
 
     @Test
@@ -262,7 +327,7 @@ class BackupTest {
     @Test
     void repeatsRestoreThatWasInterruptedAtAnyStep() throws IOException {
         Path parent = Files.createDirectory(root.resolve("parent"));
-        var restorer = new Restorer(RestorePoint.of(Backup.open(backupDirectory)), true, NO_PROGRESS);
+        var restorer = new Restorer(RestorePoint.of(Backup.open(backupDirectory)), trust, true, NO_PROGRESS);
         var imagesByState = new LinkedHashMap<List<Boolean>, Path>();
         List<String> statePaths = List.of(
                 "",
@@ -316,21 +381,30 @@ class BackupTest {
     }
 
     private void updateChecksums() throws IOException {
-        ChecksumList.computeFor(
-                        backupDirectory,
-                        List.copyOf(ChecksumList.readFrom(backupDirectory)
-                                .digestsByFileName()
-                                .keySet()))
-                .writeFile();
+        var digests = new TreeMap<String, String>();
+        for (String fileName :
+                ChecksumList.readFrom(backupDirectory).digestsByFileName().keySet()) {
+            digests.put(fileName, FileDigests.computeSha256(backupDirectory.resolve(fileName)));
+        }
+        new ChecksumList(backupDirectory, digests).writeFiles(BackupSigner.loadFrom(source));
+    }
+
+    private void assertUntrusted() {
+        assertThatThrownBy(this::verifyBackup).hasMessageContaining("no administrator of --authority");
+        assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("no administrator of --authority");
+        assertThat(DurableFiles.listDirectory(root)).containsExactly(backupDirectory, source.root());
     }
 
     private void verifyBackup() throws IOException {
-        RestorePoint.of(Backup.open(backupDirectory)).verifyContents(NO_PROGRESS);
+        RestorePoint point = RestorePoint.of(Backup.open(backupDirectory));
+        point.verifySignatures(trust);
+        point.verifyContents(NO_PROGRESS);
     }
 
     private WorldSettings restoreCluster(ClusterConfig newConfig) throws IOException {
         return new Restorer(
                         RestorePoint.of(Backup.open(backupDirectory)),
+                        trust,
                         true,
                         (_, _, _) -> assertThat(target.root()).doesNotExist())
                 .restoreCluster(target, newConfig);

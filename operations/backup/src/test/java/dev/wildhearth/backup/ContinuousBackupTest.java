@@ -653,6 +653,29 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void trustsArchivedPluginsOnlyWithTheirSignature() throws Exception {
+        world.deployPlugins("first");
+        world.appendBatches(5);
+        updateSeries();
+        BackupTrust trust = TestKeys.loadTrust(world.getDirectory());
+        RestorePoint point = series.findLatestPoint();
+        point.verifySignatures(trust);
+        Path versionDirectory =
+                DurableFiles.getParent(point.listTrustedCode(trust).getFirst().source());
+        assertThatThrownBy(() -> point.listTrustedCode(BackupTrust.NO_CODE)).hasMessageContaining("--authority");
+
+        var otherDirectory = new ClusterDirectory(root.resolve("other"));
+        TestKeys.createKeys(otherDirectory);
+        ChecksumList.readFrom(versionDirectory).writeFiles(BackupSigner.loadFrom(otherDirectory));
+        assertThatThrownBy(() -> point.verifySignatures(trust)).hasMessageContaining("no administrator");
+        assertThatThrownBy(() -> point.listTrustedCode(trust)).hasMessageContaining("no administrator");
+
+        // A right signature of other files.
+        point.getBase().getChecksums().copyFiles(versionDirectory);
+        assertThatThrownBy(() -> point.listTrustedCode(trust)).hasMessageContaining("no administrator");
+    }
+
+    @Test
     void savesEditsOnlyWithTheirPlugins() throws Exception {
         world.deployPlugins("first");
         world.appendBatches(5);
@@ -690,7 +713,7 @@ class ContinuousBackupTest {
     @Test
     void completesInterruptedLoadFromNewerFullBackup() throws IOException {
         var target = new ClusterDirectory(root.resolve("target"));
-        new Restorer(series.findPoint(25), false, (_, _, _) -> {})
+        new Restorer(series.findPoint(25), BackupTrust.NO_CODE, false, (_, _, _) -> {})
                 .restoreCluster(
                         target,
                         new ClusterSpec(3, 3, 1, 1, 3, 16_000, false, Map.of()).createConfig(target.getConfigFile()));

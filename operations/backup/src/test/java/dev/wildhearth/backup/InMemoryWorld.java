@@ -93,6 +93,12 @@ final class InMemoryWorld implements ChangeSource {
     InMemoryWorld(ClusterDirectory directory, Duration batchInterval) {
         this.directory = directory;
         this.batchInterval = batchInterval;
+        var _ = TestKeys.createKeys(directory);
+    }
+
+    @Override
+    public ClusterDirectory getDirectory() {
+        return directory;
     }
 
     void appendEmptyBatches(int count) {

@@ -83,6 +83,14 @@ final class AdminService {
                         position,
                         rows -> new PartitionScanner(rows, index).exportResources(startKey),
                         responder);
+            case StoreAdminProtocol.ChecksumResources(int index, long position, long startKey) ->
+                scanMarker(
+                        index,
+                        position,
+                        rows -> new PartitionScanner(rows, index)
+                                .exportResources(startKey)
+                                .computeChecksum(),
+                        responder);
             case StoreAdminProtocol.ReadAuditTrail(int index, AuditQuery query, boolean isVote) -> {
                 long minPosition = query.endPosition() == AuditQuery.LATEST_POSITION ? 0 : query.endPosition();
                 awaitPosition(

@@ -2,6 +2,7 @@ package dev.wildhearth.system;
 
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,12 @@ public final class TestClusters {
     public static final String LAYOUT_OPTIONS = "--workers 1 --gateways 1 " + String.join(" ", OPTIONS);
 
     private TestClusters() {}
+
+    /** Returns the command that restores a backup of the cluster in {@code sourceRoot}, with its jars. */
+    public static String formatRestoreCommand(Path sourceRoot) {
+        return "backup restore --authority %s %s"
+                .formatted(new ClusterDirectory(sourceRoot).getTrustedCertificatesFile(), LAYOUT_OPTIONS);
+    }
 
     /** For a cluster whose nodes do not start, but whose ports a command may try. */
     public static int findUnusedBasePort() {

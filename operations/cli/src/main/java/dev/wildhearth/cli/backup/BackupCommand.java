@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.backup.Backup;
 import dev.wildhearth.backup.BackupSeries;
 import dev.wildhearth.backup.BackupTimelines;
+import dev.wildhearth.backup.BackupTrust;
 import dev.wildhearth.backup.ClusterSource;
 import dev.wildhearth.backup.Manifest;
 import dev.wildhearth.backup.RestorePoint;
@@ -16,7 +17,9 @@ import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -62,11 +65,17 @@ public final class BackupCommand {
     @Command(
             name = "verify",
             description = "Verifies a backup's checksums and census, and replays its changes. Needs no cluster.")
-    void verifyBackup(@Parameters(paramLabel = "BACKUP", description = "The backup directory.") Path backupDirectory)
+    void verifyBackup(
+            @Parameters(paramLabel = "BACKUP", description = "The backup directory.") Path backupDirectory,
+            @Option(names = "--authority", paramLabel = "FILE", description = TrustOptions.AUTHORITY_DESCRIPTION)
+                    @Nullable
+                    Path authorityFile)
             throws IOException {
+        BackupTrust trust = authorityFile == null ? BackupTrust.ANY_CODE : BackupTrust.loadAuthorities(authorityFile);
         var timelines = new BackupTimelines(backupDirectory);
         if (!timelines.hasSeries()) {
             Backup backup = Backup.open(backupDirectory);
+            RestorePoint.of(backup).verifySignatures(trust);
             printSummary(
                     backupDirectory,
                     backup.getManifest(),
@@ -79,7 +88,7 @@ public final class BackupCommand {
                 getOutput().printf("Timeline %d:%n", BackupTimelines.parseNumber(series));
             }
             try {
-                verifySeries(series);
+                verifySeries(series, trust);
             } catch (IOException e) {
                 // A running continuous backup deletes a whole timeline once a later one has an expired full backup.
                 if (series.equals(allSeries.getLast()) || !series.wasPruned()) {
@@ -90,7 +99,7 @@ public final class BackupCommand {
         }
     }
 
-    private void verifySeries(BackupSeries series) throws IOException {
+    private void verifySeries(BackupSeries series, BackupTrust trust) throws IOException {
         List<RestorePoint> points = series.listEndPoints();
         Optional<Census> census = Optional.empty();
         long endPosition = points.getFirst().getBase().getManifest().getPosition();
@@ -102,13 +111,14 @@ public final class BackupCommand {
                                 "Gap, which cannot be restored: after_position=%d before_position=%d%n",
                                 endPosition, manifest.getPosition());
             }
+            point.verifySignatures(trust);
             census = point.verifyUnlessPruned(new ProgressPrinter(getOutput()));
             census.ifPresent(verified -> printSummary(point.getBase().getDirectory(), manifest, verified));
             endPosition = point.getPosition();
         }
         if (census.isEmpty()) {
             // Even the last point was pruned, so the series now consists of newer files.
-            verifySeries(series);
+            verifySeries(series, trust);
         }
         series.requireUsableFullBackups();
     }
@@ -118,6 +128,7 @@ public final class BackupCommand {
             @Mixin MomentOptions moment,
             @Mixin DirectoryOption directoryOption,
             @Mixin LayoutOptions layout,
+            @Mixin TrustOptions trustOptions,
             @Option(names = "--load-on-hosts", description = "Leaves the stores' data to `backup load`.")
                     boolean loadsOnHosts,
             @Option(
@@ -132,8 +143,16 @@ public final class BackupCommand {
         if (pluginVersion != null) {
             point = point.withPluginVersion(pluginVersion);
         }
-        WorldSettings world = new Restorer(point, !loadsOnHosts, new ProgressPrinter(getOutput()))
-                .restoreCluster(target, layout.createConfig(target));
+        BackupTrust trust = trustOptions.loadTrust();
+        ClusterConfig config = layout.createConfig(target, file -> {
+            try {
+                return Backup.loadConfig(file, moment.getBackupDirectory(), trust);
+            } catch (IOException e) {
+                throw new ConfigurationException(String.valueOf(e.getMessage()), e);
+            }
+        });
+        WorldSettings world = new Restorer(point, trust, !loadsOnHosts, new ProgressPrinter(getOutput()))
+                .restoreCluster(target, config);
         if (!loadsOnHosts) {
             printSummary(
                     point.getBase().getDirectory(),

@@ -46,8 +46,12 @@ final class MomentOptions {
                     "One of the histories that rollbacks have left. The default is the latest, or that of --time.")
     private @Nullable Integer timeline;
 
+    Path getBackupDirectory() {
+        return requireNonNull(directory);
+    }
+
     RestorePoint findPoint() throws IOException {
-        Path backupDirectory = requireNonNull(directory);
+        Path backupDirectory = getBackupDirectory();
         var timelines = new BackupTimelines(backupDirectory);
         if (!timelines.hasSeries()) {
             if (moment != null || timeline != null) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -67,6 +68,11 @@ public final class LayoutOptions {
 
     /** Returns the validated configuration of a new cluster in {@code directory}. */
     public ClusterConfig createConfig(ClusterDirectory directory) {
+        return createConfig(directory, ClusterConfig::load);
+    }
+
+    /** {@code fileLoader} reads the cluster file, if there is one. */
+    public ClusterConfig createConfig(ClusterDirectory directory, Function<Path, ClusterConfig> fileLoader) {
         Path configFile = source == null ? null : source.configFile;
         if (directory.hasCompleteConfig()
                 && (configFile == null
@@ -76,18 +82,22 @@ public final class LayoutOptions {
             throw new ConfigurationException(
                     "directory already holds a cluster file: existing_path=" + directory.getConfigFile());
         }
-        return buildConfig(directory);
+        return buildConfig(directory, fileLoader);
     }
 
     /** Like {@link #createConfig}, but without any option it continues with the file of an interrupted `cluster init`. */
     ClusterConfig buildConfig(ClusterDirectory directory) {
+        return buildConfig(directory, ClusterConfig::load);
+    }
+
+    private ClusterConfig buildConfig(ClusterDirectory directory, Function<Path, ClusterConfig> fileLoader) {
         Source selected = Objects.requireNonNullElseGet(source, Source::new);
         LocalLayout local = selected.local;
         Path configFile = !hasAnyOption() && Files.exists(directory.getConfigFile())
                 ? directory.getConfigFile()
                 : selected.configFile;
         ClusterConfig config = configFile != null
-                ? ClusterConfig.load(configFile)
+                ? fileLoader.apply(configFile)
                 : new ClusterSpec(
                                 local.replicaCount,
                                 local.chunkStoreCount,

@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.store.StoreAdminProtocol.AuditPage;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.CensusPage;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.ExportPage;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.GenerationStatus;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.PageChecksum;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.Request;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.Response;
 import dev.wildhearth.runtime.NodeContext;
@@ -14,6 +15,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -152,11 +154,29 @@ public final class StoreAdminClient {
                 store, new StoreAdminProtocol.ExportResources(partition, markerPosition, startKey), ExportPage.class);
     }
 
-    /** {@code voter} runs on the event loop. */
+    /**
+     * {@code voter} runs on the event loop. After the first copy, each is asked for the checksum of its page, and sends the
+     * page only if that is a new one.
+     */
     public CompletableFuture<ExportPage> exportPage(
             int partition, long markerPosition, long startKey, MajorityQueries.Voter<ExportPage> voter) {
+        var pagesByChecksum = new HashMap<PageChecksum, ExportPage>();
+        Function<NodeId, CompletableFuture<ExportPage>> pageReader =
+                store -> exportPage(store, partition, markerPosition, startKey).thenApply(page -> {
+                    pagesByChecksum.put(page.computeChecksum(), page);
+                    return page;
+                });
+        var checksumRequest = new StoreAdminProtocol.ChecksumResources(partition, markerPosition, startKey);
         return queryMajority(
-                partition, FAILOVER_TIMEOUT, store -> exportPage(store, partition, markerPosition, startKey), voter);
+                partition,
+                FAILOVER_TIMEOUT,
+                store -> pagesByChecksum.isEmpty()
+                        ? pageReader.apply(store)
+                        : sendRequest(store, checksumRequest, PageChecksum.class)
+                                .thenCompose(checksum -> pagesByChecksum.containsKey(checksum)
+                                        ? CompletableFuture.completedFuture(pagesByChecksum.get(checksum))
+                                        : pageReader.apply(store)),
+                voter);
     }
 
     public CompletableFuture<AuditPage> readAuditPage(int partition, AuditQuery query) {

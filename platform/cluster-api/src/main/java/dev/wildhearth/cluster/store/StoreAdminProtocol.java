@@ -4,13 +4,16 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.ResourceImage;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /** Administration of a chunk store. Each request gets one response, in order. Scans return one page per request. */
 public final class StoreAdminProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-admin", 6, Request.class, Response.class, Role.ADMIN);
+            Protocol.of("store-admin", 7, Request.class, Response.class, Role.ADMIN);
 
     private StoreAdminProtocol() {}
 
@@ -24,6 +27,10 @@ public final class StoreAdminProtocol {
     /** Reads written resources from the id value {@code startKey}. Answered by {@link ExportPage}. */
     @Tag(2)
     public record ExportResources(int partition, long markerPosition, long startKey) implements Request {}
+
+    /** Like {@link ExportResources}, but answered by {@link PageChecksum}. */
+    @Tag(13)
+    public record ChecksumResources(int partition, long markerPosition, long startKey) implements Request {}
 
     /**
      * Answered by {@link AuditPage}.
@@ -79,7 +86,30 @@ public final class StoreAdminProtocol {
 
     /** A page of an export; {@code nextKey} is absent on the last. */
     @Tag(2)
-    public record ExportPage(List<ResourceImage> images, Optional<Long> nextKey) implements Response {}
+    public record ExportPage(List<ResourceImage> images, Optional<Long> nextKey) implements Response {
+        /** Returns two CRCs with coprime polynomials, which act as one of 64 bits. They detect faults, not forgery. */
+        public PageChecksum computeChecksum() {
+            var first = new CRC32C();
+            var second = new CRC32();
+            for (ResourceImage image : images) {
+                byte[] header = ByteBuffer.allocate(Long.BYTES + 3 * Integer.BYTES)
+                        .putLong(image.resourceId().value())
+                        .putInt(image.state().length)
+                        .putInt(image.terrain().length)
+                        .putInt(image.customData().length)
+                        .array();
+                for (byte[] part : List.of(header, image.state(), image.terrain(), image.customData())) {
+                    first.update(part);
+                    second.update(part);
+                }
+            }
+            return new PageChecksum(images.size(), first.getValue() << Integer.SIZE | second.getValue(), nextKey);
+        }
+    }
+
+    /** Stands for an {@link ExportPage}. Copies with equal contents may differ in it, as their images may. */
+    @Tag(13)
+    public record PageChecksum(int imageCount, long checksum, Optional<Long> nextKey) implements Response {}
 
     /**
      * A page of the audit trail; {@code nextQuery} is absent on the last.

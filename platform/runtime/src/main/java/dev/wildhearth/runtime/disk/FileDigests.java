@@ -15,9 +15,15 @@ public final class FileDigests {
 
     /** Returns the digest in lower-case hexadecimal, as {@code sha256sum} prints it. */
     public static String computeSha256(Path file) throws IOException {
-        try (var input = new DigestInputStream(Files.newInputStream(file), MessageDigest.getInstance("SHA-256"))) {
+        try (var input = new DigestInputStream(Files.newInputStream(file), createSha256())) {
             input.transferTo(OutputStream.nullOutputStream());
             return HexFormat.of().formatHex(input.getMessageDigest().digest());
+        }
+    }
+
+    public static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK lacks SHA-256", e);
         }

@@ -8,7 +8,7 @@ import dev.wildhearth.chunkstore.partition.PartitionMachines;
 import dev.wildhearth.chunkstore.partition.PartitionScanner;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowStore;
-import dev.wildhearth.chunkstore.storage.StoreIdentity;
+import dev.wildhearth.chunkstore.storage.SortedFile;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
@@ -16,29 +16,36 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Writes the initial copy of one partition of a restored world into the database of a store that has never run. */
-public final class PartitionImporter {
-    /** The rows of one file are held in memory. */
-    private static final int FILE_BYTES = 32 << 20;
+/**
+ * Writes the initial copy of one partition of a restored world into the database of a store that has never run. Importers
+ * of different partitions may run concurrently: each builds its own files, and holds the database's monitor to write.
+ */
+public final class PartitionImporter implements AutoCloseable {
+    private static final byte[] ABSENT = new byte[0];
 
     private final RowStore rows;
     private final WorldSettings world;
     private final int partition;
-    private final Map<Table, List<Row>> pendingRows = new EnumMap<>(Table.class);
-    private final Map<Table, Long> pendingBytes = new EnumMap<>(Table.class);
+    private final Map<Table, SortedFile> openFiles = new EnumMap<>(Table.class);
+    private final Map<Table, Long> fileBytes = new EnumMap<>(Table.class);
 
+    /** Deletes the rows of an interrupted attempt, which may have read a damaged backup. */
     public PartitionImporter(RowStore rows, WorldSettings world, int partition) throws IOException {
         this.rows = rows;
         this.world = world;
         this.partition = partition;
-        StoreIdentity.verifyIdentity(rows, world);
-        StoreIdentity.writeIdentity(rows, world);
+        for (Table table : Table.values()) {
+            if (table.isContent() && !rows.scanRows(table, partition, 0, 1).isEmpty()) {
+                synchronized (rows) {
+                    rows.deleteRows(table, partition);
+                }
+            }
+        }
     }
 
     /** Resources must ascend by id. */
@@ -46,19 +53,21 @@ public final class PartitionImporter {
         addRow(Table.STATE, image, image.state());
         addRow(Table.CUSTOM_DATA, image, image.customData());
         addRow(Table.EDITED_TERRAIN, image, image.terrain());
-        if (image.toResource() instanceof Chunk chunk) {
+        if (new ResourceImage(image.resourceId(), image.state(), ABSENT, ABSENT).toResource() instanceof Chunk chunk) {
             addRow(Table.MACHINES, image, PartitionMachines.encodeRow(chunk));
         }
     }
 
     /** Durably marks the copy as complete, and returns the items that are read back from the database. */
     public ItemCounter.Subtotal completeCopy() throws IOException {
-        for (Table table : List.copyOf(pendingRows.keySet())) {
-            ingestRows(table);
+        for (Table table : List.copyOf(openFiles.keySet())) {
+            ingestFile(table);
         }
-        rows.writeChanges(List.of(
-                CopyStatus.INITIAL.toChange(partition),
-                PartitionHeader.createInitial(world).toChange(partition)));
+        synchronized (rows) {
+            rows.writeChanges(List.of(
+                    CopyStatus.INITIAL.toChange(partition),
+                    PartitionHeader.createInitial(world).toChange(partition)));
+        }
         var counter = new ItemCounter();
         Optional<Long> nextKey = Optional.of(0L);
         while (nextKey.isPresent()) {
@@ -69,19 +78,35 @@ public final class PartitionImporter {
         return counter.toSubtotal();
     }
 
+    /** Discards the unfinished files. */
+    @Override
+    public void close() {
+        openFiles.values().forEach(SortedFile::close);
+        openFiles.clear();
+    }
+
     private void addRow(Table table, ResourceImage image, byte[] value) throws IOException {
-        if (value.length > 0) {
-            pendingRows
-                    .computeIfAbsent(table, _ -> new ArrayList<>())
-                    .add(new Row(image.resourceId().value(), value));
-            if (pendingBytes.merge(table, (long) value.length, Long::sum) >= FILE_BYTES) {
-                ingestRows(table);
-            }
+        if (value.length == 0) {
+            return;
+        }
+        SortedFile file = openFiles.get(table);
+        if (file == null) {
+            file = rows.createSortedFile(table, partition);
+            openFiles.put(table, file);
+        }
+        file.appendRows(List.of(new Row(image.resourceId().value(), value)));
+        if (fileBytes.merge(table, (long) value.length, Long::sum) >= TableWriter.FILE_BYTES) {
+            ingestFile(table);
         }
     }
 
-    private void ingestRows(Table table) throws IOException {
-        rows.ingestRows(table, partition, requireNonNull(pendingRows.remove(table)));
-        pendingBytes.remove(table);
+    private void ingestFile(Table table) throws IOException {
+        fileBytes.remove(table);
+        try (SortedFile file = requireNonNull(openFiles.remove(table))) {
+            file.finish();
+            synchronized (rows) {
+                rows.ingestFile(file);
+            }
+        }
     }
 }

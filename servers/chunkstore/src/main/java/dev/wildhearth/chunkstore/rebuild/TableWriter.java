@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Stores the pages of one {@link PartitionCopy}, one page at a time, in sorted files that are ingested. */
 final class TableWriter {
     /** Bounds the data that one damaged file takes with it, and that one compaction has to rewrite. */
-    private static final int FILE_BYTES = 64 << 20;
+    static final int FILE_BYTES = 64 << 20;
 
     /** A smaller table is not worth a file and its syncs. */
     private static final int MIN_FILE_BYTES = 128 << 10;

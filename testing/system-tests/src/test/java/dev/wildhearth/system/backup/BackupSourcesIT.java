@@ -243,7 +243,7 @@ public class Plugin implements dev.wildhearth.api.GamePlugin {
         DurableFiles.deleteRecursively(target.root());
         CommandResult.runCommand(
                         target.root(),
-                        "backup restore --load-on-hosts " + TestClusters.LAYOUT_OPTIONS + " "
+                        TestClusters.formatRestoreCommand(root.resolve("source")) + " --load-on-hosts "
                                 + root.resolve(backupName),
                         options)
                 .assertSuccess();

@@ -75,7 +75,10 @@ class ReleasedGameIT {
     @Test
     void restoresContinuousBackup() throws Exception {
         Path root = directory.resolve("restored");
-        CommandResult.runCommand(root, "backup restore " + TestClusters.LAYOUT_OPTIONS, archive.resolve("series"))
+        CommandResult.runCommand(
+                        root,
+                        "backup restore --accept-unsigned " + TestClusters.LAYOUT_OPTIONS,
+                        archive.resolve("series"))
                 .assertSuccess();
 
         assertStoredResources(root, "series-resources.txt");

@@ -103,7 +103,7 @@ class ReleasedSeriesIT {
 
     private RunningCluster restoreCluster(Object... arguments) throws IOException {
         Path root = directory.resolve("restored");
-        CommandResult.runCommand(root, "backup restore " + TestClusters.LAYOUT_OPTIONS, arguments)
+        CommandResult.runCommand(root, "backup restore --accept-unsigned " + TestClusters.LAYOUT_OPTIONS, arguments)
                 .assertSuccess();
         return new RunningCluster(root);
     }

@@ -86,7 +86,9 @@ class ReleasedWorldIT {
         ReleasedArchive.extractArchive(ARCHIVE, root.resolve("archive"));
         Path target = root.resolve("restored");
         CommandResult.runCommand(
-                        target, "backup restore " + TestClusters.LAYOUT_OPTIONS, root.resolve("archive/backup"))
+                        target,
+                        "backup restore --accept-unsigned " + TestClusters.LAYOUT_OPTIONS,
+                        root.resolve("archive/backup"))
                 .assertSuccess();
 
         try (var cluster = new RunningCluster(target)) {

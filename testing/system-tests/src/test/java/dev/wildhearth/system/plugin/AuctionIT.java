@@ -103,7 +103,7 @@ class AuctionIT {
 
         Path restoredRoot = directory.resolve("restored");
 
-        CommandResult.runCommand(restoredRoot, "backup restore " + TestClusters.LAYOUT_OPTIONS, backup)
+        CommandResult.runCommand(restoredRoot, TestClusters.formatRestoreCommand(root), backup)
                 .assertSuccess();
         try (var cluster = new RunningCluster(restoredRoot)) {
             assertThat(takeCensus(cluster)).isEqualTo(expectedCensus);

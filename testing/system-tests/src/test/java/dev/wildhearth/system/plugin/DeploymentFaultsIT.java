@@ -191,7 +191,7 @@ class DeploymentFaultsIT {
         var restoredDirectory = new ClusterDirectory(root.resolve("restored"));
         CommandResult.runCommand(
                         restoredDirectory.root(),
-                        "backup restore " + TestClusters.LAYOUT_OPTIONS,
+                        TestClusters.formatRestoreCommand(root.resolve("cluster")),
                         root.resolve("backup"))
                 .assertSuccess();
 
@@ -350,7 +350,10 @@ class DeploymentFaultsIT {
                 () -> "no activation was recorded");
         cluster.getCluster().killNodes(cluster.getCluster().getLocalNodes());
         var admin = new ClusterDirectory(root.resolve("admin"));
-        CommandResult.runCommand(admin.root(), "backup restore " + TestClusters.LAYOUT_OPTIONS, root.resolve("backup"))
+        CommandResult.runCommand(
+                        admin.root(),
+                        TestClusters.formatRestoreCommand(root.resolve("cluster")),
+                        root.resolve("backup"))
                 .assertSuccess();
         var host = new ClusterDirectory(root.resolve("host"));
         DataFiles.copyDirectory(admin.root().resolve("keys"), host.root().resolve("keys"));
@@ -390,7 +393,8 @@ class DeploymentFaultsIT {
         DurableFiles.deleteRecursively(target.root());
         CommandResult.runCommand(
                         target.root(),
-                        "backup restore --load-on-hosts " + TestClusters.LAYOUT_OPTIONS + " " + root.resolve("series"),
+                        TestClusters.formatRestoreCommand(root.resolve("cluster")) + " --load-on-hosts "
+                                + root.resolve("series"),
                         options)
                 .assertSuccess();
         assertThat(target.listPluginJars())

@@ -175,7 +175,13 @@ class ExamplePluginsIT {
                 .assertSuccess();
 
         Path restored = directory.resolve("restored");
-        CommandResult.runCommand(restored, "backup restore " + TestClusters.LAYOUT_OPTIONS, directory.resolve("backup"))
+        CommandResult.runCommand(restored, "backup restore", directory.resolve("backup"))
+                .assertFailure("--authority");
+        CommandResult.runCommand(
+                        restored,
+                        TestClusters.formatRestoreCommand(
+                                cluster.running.getCluster().getDirectory().root()),
+                        directory.resolve("backup"))
                 .assertSuccess();
 
         assertThat(restored.resolve(TerrainJar.FILE_NAME))

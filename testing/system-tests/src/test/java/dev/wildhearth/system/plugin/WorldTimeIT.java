@@ -48,7 +48,7 @@ class WorldTimeIT {
         }
         Path restoredRoot = directory.resolve("restored");
 
-        CommandResult.runCommand(restoredRoot, "backup restore " + TestClusters.LAYOUT_OPTIONS, backup)
+        CommandResult.runCommand(restoredRoot, TestClusters.formatRestoreCommand(sourceRoot), backup)
                 .assertSuccess();
 
         try (var restored = new RunningCluster(restoredRoot)) {
