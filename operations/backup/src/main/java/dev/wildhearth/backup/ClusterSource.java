@@ -19,6 +19,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,7 +29,10 @@ public final class ClusterSource implements ChangeSource {
     private static final long DEFAULT_BYTES_PER_STORE_SECOND = 64L << 20;
 
     /** A store reads one page while the previous ones are sent and compressed. */
-    private static final int THREADS_PER_STORE = 3;
+    private static final int THREADS_PER_STORE = 4;
+
+    /** One event loop decrypts and decodes about 600 MiB/s. */
+    private static final int READER_COUNT = Math.clamp(ParallelTasks.CORE_COUNT / 2, 1, 4);
 
     /** Each page is read from a majority of its copies. */
     private static final int READ_COPY_COUNT = PartitionMap.COPY_COUNT / 2 + 1;
@@ -121,14 +125,21 @@ public final class ClusterSource implements ChangeSource {
     /** Uses connections of its own, whose end releases the marker and whose pages do not delay those of changes. */
     @Override
     public Manifest writeFullBackup(Path directory, QualifiedPosition predecessor) throws IOException {
-        try (var connections = new Cluster(cluster.getDirectory())) {
+        try (var connections = new Cluster(cluster.getDirectory());
+                var resources = new ResourceStack()) {
             MarkerSnapshot snapshot = BackupWriter.findResumableBackup(directory, readHostTime())
                     .filter(manifest -> manifest.world().equals(getWorld()))
                     .flatMap(manifest -> MarkerSnapshot.reopen(connections, manifest))
                     .orElseGet(() -> MarkerSnapshot.capture(connections));
             ChangeWriter.requireWitness(snapshot.head(), predecessor);
+            var readers = new ArrayList<>(List.of(snapshot.session()));
+            while (readers.size() < READER_COUNT) {
+                var readerConnections = new Cluster(cluster.getDirectory());
+                resources.addResource(readerConnections);
+                readers.add(AdminSession.open(readerConnections));
+            }
             return new BackupWriter(
-                            snapshot,
+                            snapshot.withReaders(readers),
                             cluster.getDirectory(),
                             bytesPerSecond / READ_COPY_COUNT,
                             getThreadCount(),

@@ -22,9 +22,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The snapshots that the stores of a running cluster keep at a marker. */
+/**
+ * The snapshots that the stores of a running cluster keep at a marker.
+ *
+ * @param session holds the marker
+ * @param readers share the partitions, since a store answers one request of a connection at a time
+ */
 public record MarkerSnapshot(
-        Cluster cluster, AdminSession session, long position, LogHead head, HostTime hostTime, PluginActivation plugins)
+        Cluster cluster,
+        AdminSession session,
+        List<AdminSession> readers,
+        long position,
+        LogHead head,
+        HostTime hostTime,
+        PluginActivation plugins)
         implements WorldSnapshot {
     private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(5);
@@ -36,7 +47,13 @@ public record MarkerSnapshot(
         while (true) {
             PluginActivation plugins = fetchPlugins(cluster, session.fetchLogHead());
             var snapshot = new MarkerSnapshot(
-                    cluster, session, session.holdMarker(), session.fetchLogHead(), HostTime.readClocks(), plugins);
+                    cluster,
+                    session,
+                    List.of(session),
+                    session.holdMarker(),
+                    session.fetchLogHead(),
+                    HostTime.readClocks(),
+                    plugins);
             if (fetchPlugins(cluster, snapshot.head).equals(plugins)) {
                 return snapshot;
             }
@@ -48,15 +65,27 @@ public record MarkerSnapshot(
         AdminSession session = AdminSession.open(cluster);
         LogHead head = session.fetchLogHead();
         var snapshot = new MarkerSnapshot(
-                cluster, session, manifest.getPosition(), head, HostTime.readClocks(), fetchPlugins(cluster, head));
+                cluster,
+                session,
+                List.of(session),
+                manifest.getPosition(),
+                head,
+                HostTime.readClocks(),
+                fetchPlugins(cluster, head));
         return BackupWriter.isSameSnapshot(manifest, snapshot) && session.tryHoldMarker(manifest.getPosition())
                 ? Optional.of(snapshot)
                 : Optional.empty();
     }
 
+    MarkerSnapshot withReaders(List<AdminSession> newReaders) {
+        return new MarkerSnapshot(cluster, session, List.copyOf(newReaders), position, head, hostTime, plugins);
+    }
+
     @Override
     public int getClusterVersion() {
-        return session.getClusterVersion();
+        return readers.stream()
+                .mapToInt(AdminSession::getClusterVersion)
+                .reduce(session.getClusterVersion(), Math::max);
     }
 
     @Override
@@ -71,12 +100,12 @@ public record MarkerSnapshot(
 
     @Override
     public StoreAdminProtocol.ExportPage exportPage(int partition, long startKey) {
-        return session.exportPage(partition, position, startKey, new PageVoter(world())::mergePages);
+        return getReader(partition).exportPage(partition, position, startKey, new PageVoter(world())::mergePages);
     }
 
     @Override
     public ItemCounter.Subtotal countItems(int partition) {
-        return session.countItems(partition, position);
+        return getReader(partition).countItems(partition, position);
     }
 
     @Override
@@ -88,6 +117,10 @@ public record MarkerSnapshot(
         RunningPlugins.findPlugins(cluster)
                 .ifPresentOrElse(
                         plugins -> plugins.downloadJars(outputDirectory), () -> copyInstalledPlugins(outputDirectory));
+    }
+
+    private AdminSession getReader(int partition) {
+        return readers.get(partition % readers.size());
     }
 
     /** With all workers stopped, the jars that they will run are known only if they all start from this directory. */

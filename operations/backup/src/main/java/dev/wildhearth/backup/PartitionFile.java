@@ -38,6 +38,9 @@ final class PartitionFile {
     private static final Codec<List<ResourceImage>> PAGE_CODEC =
             Codecs.createListCodec(Codecs.derive(ResourceImage.class));
 
+    /** Terrain is compressed already. On such data the default level of 3 takes a quarter of the command's CPU time. */
+    private static final int COMPRESSION_LEVEL = 1;
+
     private PartitionFile() {}
 
     static String formatName(int partition) {
@@ -52,7 +55,8 @@ final class PartitionFile {
     static String writeResources(Path file, PageSource source) throws IOException, InterruptedException {
         MessageDigest digest = FileDigests.createSha256();
         try (var output = new DataOutputStream(
-                new ZstdOutputStream(new DigestOutputStream(Files.newOutputStream(file), digest)).setChecksum(true))) {
+                new ZstdOutputStream(new DigestOutputStream(Files.newOutputStream(file), digest), COMPRESSION_LEVEL)
+                        .setChecksum(true))) {
             Optional<Long> nextKey = Optional.of(0L);
             while (nextKey.isPresent()) {
                 StoreAdminProtocol.ExportPage page = source.fetchPage(nextKey.get());

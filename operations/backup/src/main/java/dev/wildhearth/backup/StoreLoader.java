@@ -126,7 +126,7 @@ public final class StoreLoader {
         }
         ProcessLock lock = ProcessLock.tryAcquire(progressDirectory.resolve("lock"))
                 .orElseThrow(() -> new BackupException("another command is loading the store: id=" + store));
-        resources.addResource(lock::close);
+        resources.addResource(lock);
         RocksRowStore rows = openDatabase(store);
         resources.addResource(rows);
         if (rows.getRepairCount() > 0 || rows.hasQuarantine()) {
