@@ -16,6 +16,10 @@ had both leaders. The other three belong to hang-4.
 
 **Cost.** One broken link between a leader and a client now moves the leadership once. The Raft protocol's version rose.
 
+**Flapping clients.** A store whose links to the log replicas failed independently moved the leadership 8 times in 300 simulated seconds.
+`FlapDetector` now leaves such a client out of the numbers (`BrokenLinkTest.storeWithFailingLinksRarelyMovesLogLeadership`). A growing delay between
+transfers was rejected, because it would also delay the reaction to a lasting cut.
+
 **Limit.** The groups chose their leaders independently, which left [hang-15](hang-15.md).
 
 **Tests.** `BrokenLinkTest.savesEditsWhileLeaderReachesNoWorker`, `savesEditsWhileNewLogLeaderReachesNoStore` and

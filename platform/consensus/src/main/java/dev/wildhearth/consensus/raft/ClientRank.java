@@ -28,16 +28,18 @@ record ClientRank(
             .thenComparingInt(ClientRank::storeCount)
             .thenComparingInt(ClientRank::gatewayCount);
 
-    static ClientRank of(Collection<NodeId> clients, boolean hasUsableWorker, Topology topology) {
-        int workerCount = countNodes(clients, Role.WORKER);
-        int storeCount = countNodes(clients, Role.CHUNKSTORE);
+    /** All {@code clients} count for the majorities, but only {@code stableClients} for the numbers. */
+    static ClientRank of(
+            Collection<NodeId> clients, Collection<NodeId> stableClients, boolean hasUsableWorker, Topology topology) {
         return new ClientRank(
                 hasUsableWorker,
-                2 * workerCount > topology.getNodes(Role.WORKER).size(),
-                2 * storeCount > topology.getNodes(Role.CHUNKSTORE).size(),
-                workerCount,
-                storeCount,
-                countNodes(clients, Role.GATEWAY));
+                2 * countNodes(clients, Role.WORKER)
+                        > topology.getNodes(Role.WORKER).size(),
+                2 * countNodes(clients, Role.CHUNKSTORE)
+                        > topology.getNodes(Role.CHUNKSTORE).size(),
+                countNodes(stableClients, Role.WORKER),
+                countNodes(stableClients, Role.CHUNKSTORE),
+                countNodes(stableClients, Role.GATEWAY));
     }
 
     boolean isHigherThan(ClientRank other) {

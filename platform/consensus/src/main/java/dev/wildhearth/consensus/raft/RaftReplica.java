@@ -16,6 +16,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -55,6 +56,8 @@ public final class RaftReplica implements Replica {
     private boolean isStopping;
 
     /** The rank at the latest tick. */
+    private final FlapDetector flapDetector = new FlapDetector();
+
     private ClientRank clientRank = ClientRank.LOWEST;
     /** Whether a leader has contradicted committed entries. The process fails once its commit index is durable. */
     private boolean isHalting;
@@ -221,7 +224,12 @@ public final class RaftReplica implements Replica {
     }
 
     private void handleTick() {
-        clientRank = ClientRank.of(listener.listConnectedClients(), listener.hasUsableWorker(), context.topology());
+        Collection<NodeId> clients = listener.listConnectedClients();
+        clientRank = ClientRank.of(
+                clients,
+                flapDetector.listStableClients(clients, context.loop().getMonotonicNanos()),
+                listener.hasUsableWorker(),
+                context.topology());
         raft.peers().updateConnections(isParticipating() ? retirement.listPeers() : List.of());
         if (leader != null) {
             leader.handleTick(clientRank);

@@ -23,7 +23,9 @@ import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +84,36 @@ class BrokenLinkTest {
         try (var cluster = new TestCluster()) {
             assertEditsSavedDuringCut(
                     cluster, 0, List.of(cluster.findLeader(role).getId()), cluster.servers.getNodeIds(Role.WORKER));
+        }
+    }
+
+    /** Each of the store's links to the log is down about half of the time, independently of the others. */
+    @Test
+    void storeWithFailingLinksRarelyMovesLogLeadership() {
+        try (var cluster = new TestCluster()) {
+            List<NodeId> store = cluster.servers.getNodeIds(Role.CHUNKSTORE).subList(0, 1);
+            var random = new SplittableRandom(1);
+            var cutsByReplica = new HashMap<NodeId, Fault>();
+            NodeId leader = cluster.findLeader(Role.COMMITLOG).getId();
+            int changeCount = 0;
+            for (int second = 0; second < 300; second++) {
+                for (NodeId replica : cluster.servers.getNodeIds(Role.COMMITLOG)) {
+                    if (random.nextInt(5) == 0) {
+                        Fault cut = cutsByReplica.remove(replica);
+                        if (cut == null) {
+                            cutsByReplica.put(replica, cluster.links.blockBothWays(store, List.of(replica)));
+                        } else {
+                            cut.reversal().run();
+                        }
+                    }
+                }
+                cluster.runMillis(1000);
+                NodeId newLeader = cluster.findLeader(Role.COMMITLOG).getId();
+                changeCount += newLeader.equals(leader) ? 0 : 1;
+                leader = newLeader;
+            }
+
+            assertThat(changeCount).isLessThanOrEqualTo(3);
         }
     }
 
