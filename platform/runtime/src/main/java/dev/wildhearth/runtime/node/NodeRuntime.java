@@ -22,6 +22,7 @@ import dev.wildhearth.runtime.operations.StatusReporter;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
 import dev.wildhearth.runtime.transport.NettyNetwork;
+import dev.wildhearth.runtime.transport.TrafficGate;
 import dev.wildhearth.runtime.upgrade.VersionService;
 import java.io.Closeable;
 import java.security.SecureRandom;
@@ -98,8 +99,8 @@ public final class NodeRuntime implements Closeable {
                         .getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS)
                         .faultInjection();
         var disk = new FileDisk(directory.getDataDirectory(nodeId), metrics.getDiskWriteCounter());
-        NetworkPartition partition = injectsFaults ? new NetworkPartition() : null;
         loop = new NettyEventLoop(nodeId.toString(), readInterval, failureHandler);
+        NetworkPartition partition = injectsFaults ? new NetworkPartition(loop) : null;
         network = new NettyNetwork(
                 loop,
                 topology.getConfig().getWorldInstanceId(),
@@ -107,7 +108,7 @@ public final class NodeRuntime implements Closeable {
                 tlsContexts,
                 topology::findNode,
                 metrics,
-                partition == null ? (_, _) -> {} : partition);
+                partition == null ? _ -> TrafficGate.OPEN : partition);
         var random = new SplittableRandom(new SecureRandom().nextLong());
         var realContext = new NodeContext(nodeId, loop, network, topology, disk, random, metrics);
         context = partition == null ? realContext : FaultInjector.decorateContext(realContext, partition);

@@ -2,18 +2,17 @@ package dev.wildhearth.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
@@ -21,7 +20,7 @@ import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** One TLS socket: its authentication, send queue, keepalive and closing. Used only on the event loop. */
-final class FrameSocket extends ChannelInboundHandlerAdapter {
+final class FrameSocket {
     /** Receives the socket's events. No method is called from inside a call to the socket. */
     interface Listener {
         void onFrame(FrameDecoder.Frame frame);
@@ -34,27 +33,34 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
     /** A larger buffer is written without waiting for the end of the iteration, since growing it costs a copy. */
     private static final int MAX_COALESCED_BYTES = 256 << 10;
 
+    /** Bounds the life of a socket whose close the {@link TrafficGate} holds. */
+    private static final Duration MAX_CLOSE_DELAY = Duration.ofSeconds(30);
+
     private final SocketGroup group;
-    private final FrameDecoder decoder = new FrameDecoder();
+    private final FrameDecoder decoder;
     private final Predicate<NodeId> isExpectedPeer;
     private Listener listener = _ -> {};
     private @Nullable Channel channel;
+    private @Nullable TlsSocket tls;
+    private TrafficGate gate = TrafficGate.OPEN;
     /** Null until the peer's certificate is verified. Nothing is written before that. */
     private @Nullable NodeId peer;
 
     private @Nullable ByteBuf unflushedFrames;
-    /** Bytes of frames that the kernel has not accepted yet. */
-    private long queuedBytes;
+    /** Bytes of frames that are unflushed, or that the gate holds. */
+    private long unwrittenBytes;
 
     private int silentPeriodCount;
     private boolean hasSentInPeriod;
     private boolean hasInputSincePoll;
     private boolean isWritable = true;
     private boolean isClosed;
+    private boolean isAborted;
 
     FrameSocket(SocketGroup group, Predicate<NodeId> isExpectedPeer) {
         this.group = group;
         this.isExpectedPeer = isExpectedPeer;
+        decoder = group.createDecoder();
         group.addSocket(this);
     }
 
@@ -62,19 +68,12 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         listener = newListener;
     }
 
-    /** Builds the pipeline of {@code newChannel}. {@code interceptor} may add handlers behind the TLS handler. */
+    /** Starts the TLS handshake on {@code newChannel}. */
     void attachChannel(Channel newChannel, SslContext tlsContext, NettyNetwork.Interceptor interceptor) {
         channel = newChannel;
         NativeTransport.limitRetransmissionBackoff(newChannel);
-        SslHandler tlsHandler = tlsContext.newHandler(newChannel.alloc());
-        newChannel.pipeline().addLast(tlsHandler, new ActivityDetector(), decoder, this);
-        var _ = tlsHandler.handshakeFuture().addListener(handshake -> {
-            if (handshake.isSuccess()) {
-                group.getLoop()
-                        .runCallback(() ->
-                                authenticatePeer(newChannel, tlsHandler.engine().getSession(), interceptor));
-            }
-        });
+        tls = new TlsSocket(newChannel, tlsContext, group.getTlsBuffers(), new TlsEvents(interceptor));
+        tls.startHandshake();
     }
 
     NodeId getPeer() {
@@ -108,17 +107,18 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         if (isClosed) {
             return;
         }
+        long queuedBytes = countQueuedBytes();
         if (queuedBytes > TransportLimits.MAX_QUEUED_BYTES) {
             fail("send queue exceeds the limit: queuedBytes=" + queuedBytes);
             return;
         }
         if (unflushedFrames == null) {
-            unflushedFrames = ByteBufAllocator.DEFAULT.directBuffer(FrameType.HEADER_BYTES + length);
+            unflushedFrames = group.takeBuffer();
             group.requestFlush(this);
         }
         type.writeFrame(unflushedFrames, payload, length);
-        queuedBytes += FrameType.HEADER_BYTES + length;
-        isWritable &= queuedBytes <= TransportLimits.HIGH_WATERMARK_BYTES;
+        unwrittenBytes += FrameType.HEADER_BYTES + length;
+        isWritable &= queuedBytes + FrameType.HEADER_BYTES + length <= TransportLimits.HIGH_WATERMARK_BYTES;
         hasSentInPeriod = true;
         if (unflushedFrames.isReadable(MAX_COALESCED_BYTES)) {
             flush();
@@ -131,14 +131,13 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
             return;
         }
         unflushedFrames = null;
-        int byteCount = frames.readableBytes();
-        var _ = requireNonNull(channel).writeAndFlush(frames).addListener(write -> {
-            if (write.isSuccess()) {
-                releaseQueuedBytes(byteCount);
-            } else {
-                abort();
-            }
-        });
+        if (gate.isOpen()) {
+            writeFrames(frames.internalNioBuffer(0, frames.readableBytes()));
+        } else {
+            ByteBuffer copy = ByteBuffer.wrap(ByteBufUtil.getBytes(frames));
+            gate.submitOutbound(() -> writeFrames(copy));
+        }
+        group.recycleBuffer(frames);
     }
 
     /** Closes after the queued frames, which may still await the TLS handshake. The listener is not notified. */
@@ -167,8 +166,13 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         group.removeSocket(this);
         ReferenceCountUtil.release(unflushedFrames);
         unflushedFrames = null;
-        if (channel != null && channel.isOpen()) {
-            var _ = channel.close();
+        decoder.close();
+        if (tls != null && !isAborted) {
+            isAborted = true;
+            if (!gate.isOpen()) {
+                group.getLoop().schedule(MAX_CLOSE_DELAY, tls::close);
+            }
+            gate.submitOutbound(tls::close);
         }
     }
 
@@ -181,32 +185,35 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         hasSentInPeriod = false;
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        var frame = (FrameDecoder.Frame) message;
-        if (peer == null) {
-            fail("frame before authentication");
-        } else if (!isClosed && frame.type() != FrameType.PING) {
-            group.getLoop().runCallback(() -> listener.onFrame(frame));
+    private long countQueuedBytes() {
+        return unwrittenBytes + (tls == null ? 0 : tls.getBacklogBytes());
+    }
+
+    private void writeFrames(ByteBuffer frames) {
+        unwrittenBytes -= frames.remaining();
+        requireNonNull(tls).writePlaintext(frames);
+        updateWritability();
+    }
+
+    /** Counts part of a frame as input, so that a large message on a slow link does not time out. */
+    private void receiveBytes(ByteBuffer bytes) {
+        silentPeriodCount = 0;
+        hasInputSincePoll = true;
+        while (bytes.hasRemaining() && !isClosed) {
+            FrameDecoder.Frame frame;
+            try {
+                frame = decoder.decodeFrame(bytes);
+            } catch (DecodingException e) {
+                fail("malformed frame: " + e.getMessage());
+                return;
+            }
+            if (frame != null && frame.type() != FrameType.PING) {
+                group.getLoop().runCallback(() -> listener.onFrame(frame));
+            }
         }
-        frame.payload().release();
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        abort();
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException && !(cause instanceof SSLException)) {
-            abort();
-        } else {
-            fail(cause.toString());
-        }
-    }
-
-    private void authenticatePeer(Channel connectedChannel, SSLSession session, NettyNetwork.Interceptor interceptor) {
+    private void authenticatePeer(SSLSession session, NettyNetwork.Interceptor interceptor) {
         NodeId certifiedId;
         try {
             certifiedId = NodeId.parse(TlsContexts.findPeerName(session).orElse(""));
@@ -220,16 +227,15 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         }
         peer = certifiedId;
         silentPeriodCount = 0;
-        interceptor.onAuthenticated(certifiedId, connectedChannel);
+        gate = interceptor.createGate(certifiedId);
         flush();
         if (isClosed) {
             abort();
         }
     }
 
-    private void releaseQueuedBytes(int byteCount) {
-        queuedBytes -= byteCount;
-        if (!isWritable && queuedBytes < TransportLimits.LOW_WATERMARK_BYTES) {
+    private void updateWritability() {
+        if (!isWritable && countQueuedBytes() < TransportLimits.LOW_WATERMARK_BYTES) {
             isWritable = true;
             group.getLoop().execute(() -> {
                 if (isWritable()) {
@@ -239,13 +245,56 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Counts part of a frame as input, so that a large message on a slow link does not time out. */
-    private final class ActivityDetector extends ChannelInboundHandlerAdapter {
+    private final class TlsEvents implements TlsSocket.Listener {
+        private final NettyNetwork.Interceptor interceptor;
+
+        TlsEvents(NettyNetwork.Interceptor interceptor) {
+            this.interceptor = interceptor;
+        }
+
         @Override
-        public void channelRead(ChannelHandlerContext context, Object bytes) {
-            silentPeriodCount = 0;
-            hasInputSincePoll = true;
-            context.fireChannelRead(bytes);
+        public void onHandshakeFinished(SSLSession session) {
+            group.getLoop().runCallback(() -> authenticatePeer(session, interceptor));
+        }
+
+        @Override
+        public void onPlaintext(ByteBuffer plaintext) {
+            if (peer == null) {
+                fail("frame before authentication");
+            } else if (gate.isOpen()) {
+                receiveBytes(plaintext);
+            } else {
+                ByteBuffer copy = ByteBuffer.allocate(plaintext.remaining())
+                        .put(plaintext)
+                        .flip();
+                gate.submitInbound(() -> receiveBytes(copy));
+            }
+        }
+
+        @Override
+        public void onBacklogReduced() {
+            updateWritability();
+        }
+
+        @Override
+        public void onInputEnded() {
+            gate.submitInbound(FrameSocket.this::abort);
+        }
+
+        @Override
+        public void onFailure(Throwable cause) {
+            if (cause instanceof IOException && !(cause instanceof SSLException)) {
+                abort();
+            } else {
+                fail(cause.toString());
+            }
+        }
+
+        @Override
+        public void onChannelClosed() {
+            gate.close();
+            gate = TrafficGate.OPEN;
+            abort();
         }
     }
 }

@@ -133,7 +133,9 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
     public void onFrame(FrameDecoder.Frame frame) {
         switch (frame.type()) {
             case MESSAGE -> receiveMessage(frame);
-            case REFUSAL -> socket.fail("refused by peer: " + frame.payload().toString(StandardCharsets.UTF_8));
+            case REFUSAL ->
+                socket.fail(
+                        "refused by peer: " + new String(frame.payload(), 0, frame.length(), StandardCharsets.UTF_8));
             case VERSION ->
                 VersionFrames.receiveAnnouncement(frame, peer, clusterVersion).ifPresent(socket::fail);
             case HANDSHAKE, PING -> socket.fail("unexpected frame: type=" + frame.type());
@@ -153,7 +155,7 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
     }
 
     private void receiveMessage(FrameDecoder.Frame frame) {
-        receivedTraffic.recordMessage(frame.payload().readableBytes());
+        receivedTraffic.recordMessage(frame.length());
         M message;
         try {
             message = frame.decodePayload(receiveCodec);

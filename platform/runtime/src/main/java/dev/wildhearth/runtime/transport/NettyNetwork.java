@@ -12,7 +12,6 @@ import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.ClientAuth;
@@ -33,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections over mutual TLS. All protocols share one listening port, and a {@link Handshake} selects one. */
 public final class NettyNetwork implements Network {
-    /** Observes each channel after the TLS handshake, before any frame. */
+    /** Supplies the gate of each connection after the TLS handshake, before any frame. */
     public interface Interceptor {
-        void onAuthenticated(NodeId peer, Channel channel);
+        TrafficGate createGate(NodeId peer);
     }
 
     private record Listener<Q, R>(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor) {}

@@ -67,6 +67,18 @@ class TransportTest {
     }
 
     @Test
+    void deliversBacklogBeforeClosing() throws InterruptedException {
+        String message = "x".repeat(10 << 20);
+        client.getContext().loop().execute(() -> {
+            Connection<String> connection = client.getContext().network().connect(SERVER_ID, PROTOCOL, recorder);
+            connection.send(message);
+            connection.close();
+        });
+
+        assertThat(nodes.serverEvents.takeEvent()).hasSameSizeAs(message);
+    }
+
+    @Test
     void reportsWritabilityAfterLargeMessage() throws InterruptedException {
         String message = "x".repeat(10 << 20);
         connectAndSend(client, PROTOCOL, recorder, message);

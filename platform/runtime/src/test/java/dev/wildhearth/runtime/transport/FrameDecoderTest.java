@@ -6,11 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.Protocol;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -19,21 +18,24 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class FrameDecoderTest {
+    private static final int SHARED_PAYLOAD_BYTES = 64;
+
     @Property(seed = "1", tries = 200)
     void reassemblesFramesFromArbitrarySegments(@ForAll List<byte[]> payloads, @ForAll long seed) {
         var random = new SplittableRandom(seed);
         ByteBuf stream = Unpooled.buffer();
         payloads.forEach(
                 payload -> FrameType.MESSAGE.writeFrame(stream, List.of(ByteBuffer.wrap(payload)), payload.length));
-        var channel = new EmbeddedChannel(new FrameDecoder());
+        var decoder = new FrameDecoder(new byte[SHARED_PAYLOAD_BYTES]);
+        var actualPayloads = new ArrayList<byte[]>();
 
         while (stream.isReadable()) {
-            channel.writeInbound(stream.readBytes(Math.min(stream.readableBytes(), random.nextInt(1, 40))));
+            int segmentBytes = Math.min(stream.readableBytes(), random.nextInt(1, random.nextBoolean() ? 40 : 400));
+            actualPayloads.addAll(decodePayloads(decoder, stream.readSlice(segmentBytes)));
         }
 
-        assertThat(channel.inboundMessages().stream()
-                        .map(frame -> ByteBufUtil.getBytes(((FrameDecoder.Frame) frame).payload())))
-                .containsExactlyElementsOf(payloads);
+        assertThat(actualPayloads).containsExactlyElementsOf(payloads);
+        assertThat(decoder.hasPartialFrame()).isFalse();
     }
 
     @Property(seed = "1")
@@ -41,24 +43,30 @@ class FrameDecoderTest {
         var random = new SplittableRandom(seed);
         ByteBuf stream = createFrames(3);
         stream.setByte(random.nextInt(stream.readableBytes()), random.nextInt());
-        var channel = new EmbeddedChannel(new FrameDecoder());
+        var decoder = new FrameDecoder(new byte[SHARED_PAYLOAD_BYTES]);
         try {
-            channel.writeInbound(stream);
-            assertThat(channel.inboundMessages()).hasSizeLessThanOrEqualTo(3);
-        } catch (DecoderException e) {
-            assertThat(e).hasCauseInstanceOf(DecodingException.class);
-            channel.inboundMessages().clear();
-            assertThat(channel.writeInbound(createFrames(1))).isFalse();
+            assertThat(decodePayloads(decoder, stream)).hasSizeLessThanOrEqualTo(3);
+        } catch (DecodingException _) {
+            assertThat(decodePayloads(decoder, createFrames(1))).isEmpty();
         }
-        channel.finishAndReleaseAll();
+        decoder.close();
     }
 
     @Test
     void rejectsOversizedFrameFromItsHeader() {
-        var channel = new EmbeddedChannel(new FrameDecoder());
+        var decoder = new FrameDecoder(new byte[SHARED_PAYLOAD_BYTES]);
         ByteBuf header =
                 Unpooled.buffer().writeInt(Protocol.MAX_MESSAGE_BYTES + 1).writeByte(1);
-        assertThatThrownBy(() -> channel.writeInbound(header)).hasMessageContaining("length=67108865");
+        assertThatThrownBy(() -> decodePayloads(decoder, header)).hasMessageContaining("length=67108865");
+    }
+
+    private static List<byte[]> decodePayloads(FrameDecoder decoder, ByteBuf segment) {
+        var payloads = new ArrayList<byte[]>();
+        ByteBuffer input = segment.nioBuffer();
+        for (FrameDecoder.Frame frame = decoder.decodeFrame(input); frame != null; frame = decoder.decodeFrame(input)) {
+            payloads.add(Arrays.copyOf(frame.payload(), frame.length()));
+        }
+        return payloads;
     }
 
     private static ByteBuf createFrames(int count) {

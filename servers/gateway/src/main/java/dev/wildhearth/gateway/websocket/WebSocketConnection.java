@@ -6,6 +6,7 @@ import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.QueueDelay;
+import dev.wildhearth.runtime.transport.TlsWriter;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;

@@ -13,6 +13,7 @@ import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.os.NodeThreads;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.PacedIoHandler;
+import dev.wildhearth.runtime.transport.TlsWriter;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

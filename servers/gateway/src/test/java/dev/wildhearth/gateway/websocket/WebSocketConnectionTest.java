@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.transport.TlsWriter;
 import dev.wildhearth.simulation.Simulation;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;

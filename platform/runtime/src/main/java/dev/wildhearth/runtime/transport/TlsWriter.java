@@ -1,4 +1,4 @@
-package dev.wildhearth.gateway.websocket;
+package dev.wildhearth.runtime.transport;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  * Encrypts output with the connection's TLS engine and writes it straight to the socket, without the buffers, promises
  * and handlers of the pipeline; see journal/design/fan-out.md. Only what the socket does not accept is queued in the channel.
  *
- * <p>It is the handler between the socket and the {@code SslHandler}, so it also counts that handler's records. TLS
+ * <p>It is the handler next to the socket, so it also counts the records of an {@code SslHandler} behind it. TLS
  * records must stay in order, so it bypasses the channel's queue only while that is empty.
  */
-final class TlsWriter extends ChannelOutboundHandlerAdapter {
+public final class TlsWriter extends ChannelOutboundHandlerAdapter {
     /** The memory that a queued write needs apart from its content. */
     private static final int QUEUE_ENTRY_BYTES = 128;
 
     private final SSLEngine engine;
+    private final Runnable onBacklogReduced;
     private @Nullable ChannelHandlerContext context;
 
     /** Null if the transport has no native sockets. */
@@ -35,8 +36,13 @@ final class TlsWriter extends ChannelOutboundHandlerAdapter {
     /** The bytes in the channel's queue. Only the channel's thread writes it. */
     private volatile long backlogBytes;
 
-    TlsWriter(SSLEngine engine) {
+    public TlsWriter(SSLEngine engine) {
+        this(engine, () -> {});
+    }
+
+    TlsWriter(SSLEngine engine, Runnable onBacklogReduced) {
         this.engine = engine;
+        this.onBacklogReduced = onBacklogReduced;
     }
 
     @Override
@@ -51,16 +57,19 @@ final class TlsWriter extends ChannelOutboundHandlerAdapter {
     public void write(ChannelHandlerContext writeContext, Object message, ChannelPromise promise) {
         int sizeBytes = ((ByteBuf) message).readableBytes() + QUEUE_ENTRY_BYTES;
         addBacklogBytes(sizeBytes);
-        var _ = writeContext.write(message, promise.unvoid()).addListener(_ -> addBacklogBytes(-sizeBytes));
+        var _ = writeContext.write(message, promise.unvoid()).addListener(_ -> {
+            addBacklogBytes(-sizeBytes);
+            onBacklogReduced.run();
+        });
     }
 
     /** May be called on any thread. */
-    long getBacklogBytes() {
+    public long getBacklogBytes() {
         return backlogBytes;
     }
 
     /** Sends all of {@code plaintext}. {@code ciphertext} is a direct scratch buffer for at least one TLS record. */
-    void writePlaintext(ByteBuffer plaintext, ByteBuffer ciphertext) throws IOException {
+    public void writePlaintext(ByteBuffer plaintext, ByteBuffer ciphertext) throws IOException {
         ciphertext.clear();
         while (plaintext.hasRemaining()) {
             SSLEngineResult result = engine.wrap(plaintext, ciphertext);
@@ -74,7 +83,7 @@ final class TlsWriter extends ChannelOutboundHandlerAdapter {
         writeCiphertext(ciphertext.flip());
     }
 
-    private void writeCiphertext(ByteBuffer ciphertext) throws IOException {
+    void writeCiphertext(ByteBuffer ciphertext) throws IOException {
         // The descriptor of a closed socket may already belong to another connection.
         if (backlogBytes == 0 && socket != null && socket.isOpen()) {
             ciphertext.position(socket.send(ciphertext, 0, ciphertext.limit()));
