@@ -81,7 +81,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 
 ### Overload and recovery
 
-- [Credits](design/credits.md), and their [window by round trip](design/credit-window.md)
+- [Credits](design/credits.md), their [window by round trip](design/credit-window.md), and [when they refuse](design/refusals.md)
 - [An overloaded town](design/overload.md)
 - [The login queue](design/login-queue.md)
 - [Showing overload to operators](design/overload-status.md)

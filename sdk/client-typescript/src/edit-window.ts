@@ -39,15 +39,16 @@ interface PendingEdit {
   /** The server's time after which the edit must not run. It is constant once the edit was sent. */
   deadlineUnixMillis?: bigint;
   submitMillis: number;
-  /** See `Edit.backlog_millis`. It is constant once the edit was sent. */
-  backlogMillis?: number;
+  /** The fields of `Edit` for the feature `CREDITS`. They are constant once the edit was sent. */
+  creditFields?: { backlogMillis: number; backlogCount: number; roundTripMillis: number };
+  lastSendMillis?: number;
   isSent: boolean;
   onNumbered?: (sequenceNumber: bigint) => void;
   resolve: (result: EditResult) => void;
 }
 
 const MAX_PENDING_EDITS = 1024;
-const MAX_BACKLOG_MILLIS = 2 ** 31 - 1;
+const MAX_DURATION_MILLIS = 2 ** 31 - 1;
 const MAX_PAYLOAD_BYTES = 8192;
 const MAX_EXPECTED_BLOCKS = 32;
 const MAX_EXPECTED_STACKS = 64;
@@ -68,17 +69,25 @@ export class EditWindow {
   private lastPositionedNumber = 0n;
   /** The deadline of an edit that is submitted now. */
   private deadlineUnixMillis?: bigint;
+  /** That of the last answered edit on this connection, or 0. */
+  private roundTripMillis = 0;
 
-  /** Sets the deadline of later edits, and of those that waited for the login. */
+  /** Sets the deadline of later edits, and of those that waited for the login, less their wait. */
   setDeadline(deadlineUnixMillis: bigint): void {
     this.deadlineUnixMillis = deadlineUnixMillis;
     for (const edit of this.pendingEdits) {
-      if (edit.sequenceNumber === undefined) edit.deadlineUnixMillis ??= deadlineUnixMillis;
+      if (edit.sequenceNumber !== undefined || edit.deadlineUnixMillis !== undefined) continue;
+      const waitMillis = BigInt(clampDuration(Date.now() - edit.submitMillis));
+      edit.deadlineUnixMillis = deadlineUnixMillis > waitMillis ? deadlineUnixMillis - waitMillis : 1n;
     }
   }
 
   get editCount(): number {
     return this.pendingEdits.length;
+  }
+
+  get awaitsReplies(): boolean {
+    return this.pendingEdits[0]?.isSent ?? false;
   }
 
   addEdit(action: Action, origin?: Waypoint, onNumbered?: PendingEdit["onNumbered"]): Promise<EditResult> {
@@ -115,6 +124,7 @@ export class EditWindow {
     if (lastAnsweredNumber > this.lastSequenceNumber) this.lastSequenceNumber = lastAnsweredNumber;
     this.maxOutstandingEdits = BigInt(maxOutstandingEdits);
     this.creditSequenceNumber = 0n;
+    this.roundTripMillis = 0;
     this.lastPositionedNumber = lastAnsweredNumber;
     this.markAllUnsent();
   }
@@ -171,16 +181,21 @@ export class EditWindow {
     if (edit.sequenceNumber === undefined) {
       edit.sequenceNumber = ++this.lastSequenceNumber;
       const newest = this.pendingEdits.at(-1) ?? edit;
-      edit.backlogMillis = Math.min(Math.max(0, newest.submitMillis - edit.submitMillis), MAX_BACKLOG_MILLIS);
+      edit.creditFields = {
+        backlogMillis: clampDuration(newest.submitMillis - edit.submitMillis),
+        backlogCount: this.pendingEdits.length - 1 - this.pendingEdits.indexOf(edit),
+        roundTripMillis: this.roundTripMillis,
+      };
       edit.onNumbered?.(edit.sequenceNumber);
     }
     if (edit.sequenceNumber > this.lastPositionedNumber) this.lastPositionedNumber = edit.sequenceNumber;
     edit.isSent = true;
+    edit.lastSendMillis = Date.now();
     return {
       ...edit.action,
       sequenceNumber: edit.sequenceNumber,
       deadlineUnixMillis: edit.deadlineUnixMillis,
-      backlogMillis: edit.backlogMillis,
+      ...edit.creditFields,
       origin: edit.origin?.position,
       teleportNumber: edit.origin?.teleportNumber,
     };
@@ -191,8 +206,10 @@ export class EditWindow {
     const status = FINAL_STATUSES.get(reply.outcome);
     const index = this.pendingEdits.findIndex((edit) => edit.sequenceNumber === reply.sequenceNumber);
     const { reason, sequenceNumber, payload } = reply;
-    if (status && index >= 0)
-      this.pendingEdits.splice(index, 1)[0]?.resolve({ status, reason, sequenceNumber, payload });
+    if (!status || index < 0) return;
+    const [edit] = this.pendingEdits.splice(index, 1);
+    if (edit?.lastSendMillis !== undefined) this.roundTripMillis = clampDuration(Date.now() - edit.lastSendMillis);
+    edit?.resolve({ status, reason, sequenceNumber, payload });
   }
 
   /** Adopts a credit, and gives up the edits that have waited too long, except those that it can carry. */
@@ -224,6 +241,11 @@ export class EditWindow {
   private needsPosition(edit: PendingEdit): boolean {
     return !!edit.origin && (edit.sequenceNumber === undefined || edit.sequenceNumber > this.lastPositionedNumber);
   }
+}
+
+/** The wall clock can step either way. */
+function clampDuration(durationMillis: number): number {
+  return Math.min(Math.max(0, durationMillis), MAX_DURATION_MILLIS);
 }
 
 /** Returns a copy that shares no object with `action`. Throws if a field is outside its type's range. */

@@ -69,6 +69,8 @@ const PACING_INTERVAL_MILLIS = 20;
 const MAX_CONTAINERS_PER_FRAME = 32;
 const MAX_POSE_STATE_BYTES = 32;
 const MAX_SILENT_TICKS = 5;
+/** After this silence, a client whose edits await their replies tries to reach another gateway. */
+const MAX_BUSY_SILENT_TICKS = 2;
 /** TCP, TLS and WebSocket take three round trips, and a browser reports only the last. */
 const MAX_HANDSHAKE_TICKS = 10;
 /** Three times the longest interval between a gateway's reports of the queue position. */
@@ -122,6 +124,8 @@ export class PlayerClient {
   private cursor?: Uint8Array;
   private readonly gateways: GatewayList;
   private standby?: Standby;
+  /** A connection that only shows whether another gateway is reachable. */
+  private probe?: Connection;
   private wasLoginRedirected = false;
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
@@ -269,8 +273,9 @@ export class PlayerClient {
 
   private closeConnections(): void {
     this.standby?.cancel();
+    this.probe?.close();
     this.connection?.close();
-    this.standby = this.connection = this.queuePosition = undefined;
+    this.standby = this.probe = this.connection = this.queuePosition = undefined;
     this.cachedView?.endConnection();
   }
 
@@ -475,7 +480,7 @@ export class PlayerClient {
     this.scheduleReconnect();
   }
 
-  private scheduleReconnect(minDelayMillis = 0): void {
+  private scheduleReconnect(minDelayMillis = 0, address?: string): void {
     if (this.state === "closed") return;
     const delayMillis =
       minDelayMillis +
@@ -485,7 +490,7 @@ export class PlayerClient {
     this.state = "connecting";
     this.nearbyPlayers.clear();
     clearTimeout(this.reconnectTimer);
-    this.reconnectTimer = setTimeout(() => this.startLogin(), delayMillis);
+    this.reconnectTimer = setTimeout(() => this.startLogin(address), delayMillis);
     this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);
     invokeCallback(this.options.onChange);
   }
@@ -497,12 +502,29 @@ export class PlayerClient {
       this.maxFrameBytes = SLOW_LINK_FRAME_BYTES;
       this.recoverFromLoss();
     }
+    this.updateProbe();
     if (this.pacer.canPing()) this.sendIfConnected({ ping: true });
     if (this.needsResend) {
       this.needsResend = false;
       this.edits.markAllUnsent();
     }
     this.sendRequests();
+  }
+
+  /** A stalled link and a dead gateway are equally silent, so the client leaves early only if another gateway answers. */
+  private updateProbe(): void {
+    this.probe?.close();
+    const needsProbe = () =>
+      this.state === "connected" && this.edits.awaitsReplies && this.silentTickCount > MAX_BUSY_SILENT_TICKS;
+    const address = needsProbe() ? this.gateways.findOtherAddress(this.connection?.address) : undefined;
+    const onOpen = () => {
+      if (!needsProbe()) return;
+      this.maxFrameBytes = SLOW_LINK_FRAME_BYTES;
+      this.scheduleReconnect(0, address);
+    };
+    this.probe = address
+      ? this.options.connectTo?.(address, { onOpen, onFrame: () => undefined, onClose: () => undefined })
+      : undefined;
   }
 
   /** Sends edits, moves and opens in the order in which they were made, as far as the limits allow. */

@@ -76,6 +76,12 @@ export class GatewayList {
     return this.lastTarget(handler);
   }
 
+  /** Returns a random listed gateway other than `address`, if there is one. */
+  findOtherAddress(address?: string): string | undefined {
+    const others = this.addresses.filter((other) => other !== address);
+    return others[Math.floor(Math.random() * others.length)];
+  }
+
   connectToLast(handler: ConnectionHandler): Connection {
     return this.lastTarget?.(handler) ?? this.connectToNext(handler);
   }

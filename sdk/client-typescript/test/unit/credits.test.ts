@@ -44,15 +44,19 @@ test("keeps the newest old edit that the credit can carry", async (context) => {
   assert.deepEqual(await statuses, ["saved", "expired", "saved"]);
 });
 
-test("reports the backlog behind an edit", async (context) => {
+test("reports the backlog behind an edit, and the last round trip", async (context) => {
   const { gateway } = await useUpCredit(context);
   void gateway.submitEdits(1);
 
   saveEdit(gateway, 2n, 3n, 0);
 
   assert.deepEqual(
-    gateway.listEdits().map((edit) => edit.backlogMillis),
-    [0, 0, 1000],
+    gateway.listEdits().map((edit) => [edit.backlogMillis, edit.backlogCount, edit.roundTripMillis]),
+    [
+      [0, 0, 0],
+      [0, 0, 0],
+      [1000, 2, 1000],
+    ],
   );
 });
 

@@ -152,6 +152,17 @@ test("counts an edit's age from the stamp before its submission, also in a resen
   assert.equal(gateway.listEdits()[0]?.deadlineUnixMillis, 52_000n);
 });
 
+test("counts the wait for the first login toward an edit's age", async (context) => {
+  const gateway = new FakeGateway(context, { maxEditAgeMillis: 2000 });
+  void gateway.submitEdits(1);
+  await gateway.advanceSeconds(3);
+  gateway.handler?.onOpen();
+
+  gateway.sendFrame({ welcome: { position: BLOCK, maxOutstandingEdits: 128 }, stampUnixMillis: 50_000n });
+
+  assert.equal(gateway.listEdits()[0]?.deadlineUnixMillis, 49_000n);
+});
+
 test("numbers each move once for each connection", async (context) => {
   const gateway = await logIn(context);
   const listNumbers = () => gateway.frames.map((frame) => frame.moveNumber).filter((number) => number > 0n);

@@ -181,3 +181,20 @@ void test("returns to the gateway of its queue after a lost connection", async (
 
   assert.deepEqual([(await acceptConnection()).address, client.queuePosition], ["a:1", undefined]);
 });
+
+void test("leaves a silent gateway early while an edit waits, once another gateway is reachable", async (context) => {
+  const { client, acceptConnection } = startClient(context);
+  const source = await acceptConnection();
+  source.receive({ welcome: WELCOME });
+  void client.submitEdit(placeBlock({ blockType: 1 }));
+  context.mock.timers.tick(3000);
+  assert.equal(source.isClosed, false);
+
+  const probe = await acceptConnection();
+  context.mock.timers.tick(100);
+  const target = await acceptConnection();
+
+  assert.notEqual(probe.address, source.address);
+  assert.deepEqual([source.isClosed, probe.isClosed], [true, true]);
+  assert.deepEqual([target.address, target.frames[0]?.hello?.resume], [probe.address, true]);
+});

@@ -35,19 +35,18 @@ public record Action(
         return new Action(actionId, payload, anchor, blocks);
     }
 
-    Edit toEdit(long sequenceNumber, long deadlineUnixMillis, int backlogMillis, PlayerPath.Waypoint origin) {
+    Edit.Builder toEdit(long sequenceNumber, long deadlineUnixMillis, PlayerPath.Waypoint origin) {
         var edit = Edit.newBuilder()
                 .setOrigin(origin.position())
                 .setTeleportNumber(origin.teleportNumber())
                 .setSequenceNumber(sequenceNumber)
                 .setActionId(actionId)
                 .setPayload(payload)
-                .setBacklogMillis(backlogMillis)
                 .setDeadlineUnixMillis(deadlineUnixMillis);
         expectedBlocks.forEach(edit::addExpectedBlocks);
         if (anchor != null) {
             edit.setAnchor(anchor);
         }
-        return edit.build();
+        return edit;
     }
 }

@@ -34,8 +34,13 @@ final class EditWindow {
 
         long sequenceNumber;
 
-        /** See {@code Edit.backlog_millis}. It is constant once the edit was sent. */
+        /** See {@code Edit.backlog_millis}. Like the next two fields, it is constant once the edit was sent. */
         int backlogMillis;
+
+        int backlogCount;
+        int roundTripMillis;
+
+        long lastSendNanos;
 
         /** The server's time after which the edit must not run, or 0. It is constant once the edit was sent. */
         long deadlineUnixMillis;
@@ -71,6 +76,9 @@ final class EditWindow {
     /** The deadline of an edit that is submitted now, or 0 for none. */
     private long currentDeadlineUnixMillis;
 
+    /** That of the last answered edit on this connection, or 0. */
+    private int roundTripMillis;
+
     EditWindow(ListenerList listener) {
         this.listener = listener;
     }
@@ -83,6 +91,7 @@ final class EditWindow {
         }
         maxOutstandingEdits = welcome.getMaxOutstandingEdits();
         lastPositionedNumber = welcome.getLastSequenceNumber();
+        roundTripMillis = 0;
         markUnsentFrom(0);
     }
 
@@ -94,10 +103,11 @@ final class EditWindow {
         listener.onEditSubmitted(action);
     }
 
-    /** Sets the deadline of later edits. The first call also sets that of the edits which waited for the login. */
-    void setEditDeadline(long deadlineUnixMillis) {
+    /** Sets the deadline of later edits. The first call also sets that of the edits which waited for the login, less their wait. */
+    void setEditDeadline(long deadlineUnixMillis, long nowNanos) {
         if (currentDeadlineUnixMillis == 0) {
-            queuedEdits.forEach(pending -> pending.deadlineUnixMillis = deadlineUnixMillis);
+            queuedEdits.forEach(pending -> pending.deadlineUnixMillis =
+                    Math.max(1, deadlineUnixMillis - toMillis(nowNanos - pending.submitNanos)));
         }
         currentDeadlineUnixMillis = deadlineUnixMillis;
     }
@@ -158,22 +168,25 @@ final class EditWindow {
     }
 
     /** Requires a sendable edit, which the caller must send. */
-    Edit takeNextEdit() {
+    Edit takeNextEdit(long nowNanos) {
         boolean isResend = !unsentEdits.isEmpty();
         PendingEdit pending = isResend ? unsentEdits.remove() : queuedEdits.remove();
         if (!isResend) {
             pending.sequenceNumber = nextSequenceNumber++;
             PendingEdit newest = queuedEdits.isEmpty() ? pending : queuedEdits.getLast();
-            pending.backlogMillis = Math.clamp(
-                    TimeUnit.NANOSECONDS.toMillis(newest.submitNanos - pending.submitNanos), 0, Integer.MAX_VALUE);
+            pending.backlogMillis = toMillis(newest.submitNanos - pending.submitNanos);
+            pending.backlogCount = queuedEdits.size();
+            pending.roundTripMillis = roundTripMillis;
         }
+        pending.lastSendNanos = nowNanos;
         inFlightEdits.add(pending);
         lastPositionedNumber = Math.max(lastPositionedNumber, pending.sequenceNumber);
-        Edit edit = pending.action.toEdit(
-                pending.sequenceNumber,
-                pending.deadlineUnixMillis,
-                pending.backlogMillis,
-                requireNonNull(pending.origin));
+        Edit edit = pending.action
+                .toEdit(pending.sequenceNumber, pending.deadlineUnixMillis, requireNonNull(pending.origin))
+                .setBacklogMillis(pending.backlogMillis)
+                .setBacklogCount(pending.backlogCount)
+                .setRoundTripMillis(pending.roundTripMillis)
+                .build();
         if (!isResend) {
             listener.onEditSent(edit);
         }
@@ -181,11 +194,12 @@ final class EditWindow {
     }
 
     /** Reports a final outcome, unless it is a duplicate. */
-    void resolveEdit(EditResult result) {
+    void resolveEdit(EditResult result, long nowNanos) {
         ArrayDeque<PendingEdit> edits = isInFlight(result.sequenceNumber()) ? inFlightEdits : unsentEdits;
         PendingEdit pending = findEdit(edits, result.sequenceNumber());
         if (pending != null) {
             edits.remove(pending);
+            roundTripMillis = toMillis(nowNanos - pending.lastSendNanos);
             listener.onEditResolved(result);
             reportResult(pending, result);
         }
@@ -257,6 +271,10 @@ final class EditWindow {
                         || pending.origin.teleportNumber() == current.teleportNumber())
                 .findFirst();
         return first.isPresent() ? first.get().origin : current;
+    }
+
+    private static int toMillis(long durationNanos) {
+        return Math.clamp(TimeUnit.NANOSECONDS.toMillis(durationNanos), 0, Integer.MAX_VALUE);
     }
 
     private boolean hasSpace() {

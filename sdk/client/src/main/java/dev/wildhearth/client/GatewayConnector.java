@@ -42,10 +42,13 @@ final class GatewayConnector {
     /** Longest interval without an outgoing frame, so that the gateway can detect a half-open connection. */
     private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** While edits await their replies, the ping and the attempt at another gateway each follow this part of the silence timeout. */
+    private static final int BUSY_PING_DIVISOR = 6;
+
     private static final ClientFrame PING =
             ClientFrame.newBuilder().setPing(true).build();
 
-    /** One connection attempt. Events of any attempt but the current one and the standby are ignored. */
+    /** One connection attempt. Events of any attempt but the current one, the standby and the replacement are ignored. */
     private final class Attempt implements Transport.ReceivedFrameHandler {
         final int gatewayIndex;
         final Transport.Connection connection;
@@ -79,6 +82,8 @@ final class GatewayConnector {
             } else if (standby == this) {
                 isOpen = true;
                 sendStandbyHello(this);
+            } else if (replacement == this) {
+                switchToReplacement(this);
             }
         }
 
@@ -86,6 +91,9 @@ final class GatewayConnector {
         public void onBytesReceived() {
             lastReceiveNanos = scheduler.getMonotonicNanos();
             isPingOutstanding = false;
+            if (attempt == this) {
+                closeReplacement();
+            }
         }
 
         @Override
@@ -145,6 +153,8 @@ final class GatewayConnector {
                 recoverFromLoss(reason);
             } else if (standby == this) {
                 closeStandby();
+            } else if (replacement == this) {
+                closeReplacement();
             }
         }
     }
@@ -157,8 +167,13 @@ final class GatewayConnector {
     private final GatewayList gateways;
 
     private final long pingTimeoutNanos;
+    private final long busyPingTimeoutNanos;
     private @Nullable Attempt attempt;
     private @Nullable Attempt standby;
+
+    /** A stalled link and a dead gateway are equally silent, so a silent connection ends early only if this one opens. */
+    private @Nullable Attempt replacement;
+
     private int gatewayIndex;
     private boolean wasLoginRedirected;
     private boolean isClosed;
@@ -179,6 +194,7 @@ final class GatewayConnector {
         this.handler = handler;
         gateways = new GatewayList(transport, random);
         pingTimeoutNanos = settings.silenceTimeout().toNanos() / 2;
+        busyPingTimeoutNanos = settings.silenceTimeout().toNanos() / BUSY_PING_DIVISOR;
         int gatewayCount = transport.getGatewayCount();
         gatewayIndex = Objects.checkIndex(
                 settings.initialGatewayIndex().orElseGet(() -> random.nextInt(gatewayCount)), gatewayCount);
@@ -245,14 +261,14 @@ final class GatewayConnector {
             return 0;
         }
         return Math.min(
-                settings.loginTimeout().toNanos(),
+                Math.min(settings.loginTimeout().toNanos(), busyPingTimeoutNanos),
                 Math.min(
                         attempt.lastReceiveNanos - nowNanos + pingTimeoutNanos,
                         attempt.lastSendNanos - nowNanos + KEEPALIVE_INTERVAL_NANOS));
     }
 
     /** The reply to a ping is timed from its sending, so a pause of this process does not end a healthy connection. */
-    void checkTimeouts(long nowNanos) {
+    void checkTimeouts(boolean awaitsReplies, long nowNanos) {
         if (attempt == null) {
             return;
         }
@@ -277,8 +293,13 @@ final class GatewayConnector {
                     && nowNanos - attempt.lastReceiveNanos
                             >= settings.silenceTimeout().toNanos()) {
                 reconnect("no frame received: silenceTimeout=" + settings.silenceTimeout());
+            } else if (awaitsReplies
+                    && replacement == null
+                    && nowNanos - attempt.pingSendNanos >= busyPingTimeoutNanos) {
+                int otherIndex = gateways.selectOther(gatewayIndex);
+                replacement = otherIndex == gatewayIndex ? null : new Attempt(otherIndex);
             }
-        } else if (nowNanos - attempt.lastReceiveNanos >= pingTimeoutNanos
+        } else if (nowNanos - attempt.lastReceiveNanos >= (awaitsReplies ? busyPingTimeoutNanos : pingTimeoutNanos)
                 || nowNanos - attempt.lastSendNanos >= KEEPALIVE_INTERVAL_NANOS) {
             attempt.isPingOutstanding = true;
             attempt.pingSendNanos = nowNanos;
@@ -365,6 +386,28 @@ final class GatewayConnector {
         }
     }
 
+    private void switchToReplacement(Attempt target) {
+        replacement = null;
+        closeAttempt();
+        handler.onClose("no frame received, and another gateway is reachable: gatewayIndex=" + target.gatewayIndex);
+        // A listener may have closed the client.
+        if (isClosed) {
+            target.connection.close();
+        } else {
+            attempt = target;
+            gatewayIndex = target.gatewayIndex;
+            target.onOpen();
+        }
+    }
+
+    private void closeReplacement() {
+        Attempt closedReplacement = replacement;
+        replacement = null;
+        if (closedReplacement != null) {
+            closedReplacement.connection.close();
+        }
+    }
+
     private void closeStandby() {
         Attempt closedStandby = standby;
         standby = null;
@@ -374,6 +417,7 @@ final class GatewayConnector {
     }
 
     private void closeAttempt() {
+        closeReplacement();
         closeStandby();
         Attempt closedAttempt = attempt;
         attempt = null;

@@ -66,6 +66,12 @@ final class GatewayList {
         return untriedIndexes.removeFirst();
     }
 
+    /** Returns the next gateway other than {@code currentIndex}, or {@code currentIndex} if there is none. */
+    int selectOther(int currentIndex) {
+        int index = selectNext(currentIndex);
+        return index == currentIndex ? selectNext(currentIndex) : index;
+    }
+
     private void addShuffled(List<Integer> indexes) {
         var shuffledIndexes = new ArrayList<>(indexes);
         Collections.shuffle(shuffledIndexes, random);

@@ -177,7 +177,7 @@ final class RequestSender {
                 && fieldCount < FRAME_EDIT_FIELDS
                 && connector.isLoggedIn()
                 && tryReserveEdit()) {
-            Edit edit = window.takeNextEdit();
+            Edit edit = window.takeNextEdit(scheduler.getMonotonicNanos());
             frame.addEdits(edit);
             payloadBytes += edit.getPayload().size();
             fieldCount += RequestLimits.countMaxFields(edit);

@@ -252,7 +252,7 @@ public final class WildhearthClient {
                 : Math.min(RESEND_TIMEOUT_NANOS, settings.editTimeout().toNanos());
         long delayNanos = Math.min(editDelayNanos, connector.computeTimeoutDelayNanos(nowNanos));
         scheduler.schedule(Duration.ofNanos(Math.max(MIN_CHECK_DELAY_NANOS, delayNanos)), this::checkTimeouts);
-        connector.checkTimeouts(nowNanos);
+        connector.checkTimeouts(window.getOutstandingCount() > 0, nowNanos);
         if (isConnected && window.getOutstandingCount() > 0 && nowNanos - resendDeadlineNanos >= 0) {
             resendEdits();
         }
@@ -308,7 +308,7 @@ public final class WildhearthClient {
             case SAVED, REJECTED, EXPIRED -> {
                 sender.handleFinalReply();
                 resetResendDeadline();
-                window.resolveEdit(EditResult.ofFinalReply(reply));
+                window.resolveEdit(EditResult.ofFinalReply(reply), scheduler.getMonotonicNanos());
                 if (window.getQueuedCount() > 0) {
                     sender.scheduleFlush();
                 }
@@ -391,7 +391,7 @@ public final class WildhearthClient {
             ServerFrame frame = receivedFrame.getOtherFields();
             if (frame.getStampUnixMillis() != 0 && settings.maxEditAge().isPresent()) {
                 long ageMillis = Math.min(settings.maxEditAge().get().toMillis(), MAX_EDIT_AGE_MILLIS);
-                window.setEditDeadline(frame.getStampUnixMillis() + ageMillis);
+                window.setEditDeadline(frame.getStampUnixMillis() + ageMillis, scheduler.getMonotonicNanos());
             }
             if (frame.hasContent()) {
                 path.setMovementCheck(frame.getContent().getHasMovementCheck());

@@ -64,7 +64,11 @@ class EditCreditTest {
         saveEdit(2, 3, 0);
         network.advanceTime(Duration.ofSeconds(4));
 
-        assertThat(connection.takeEdits()).hasSizeGreaterThan(1).allMatch(edit -> edit.getBacklogMillis() == 400);
+        assertThat(connection.takeEdits())
+                .hasSizeGreaterThan(1)
+                .allMatch(edit -> edit.getBacklogMillis() == 400
+                        && edit.getBacklogCount() == 2
+                        && edit.getRoundTripMillis() == 400);
     }
 
     @Test

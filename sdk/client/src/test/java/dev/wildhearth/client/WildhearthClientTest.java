@@ -305,6 +305,34 @@ class WildhearthClientTest {
     }
 
     @Test
+    void leavesSilentGatewayEarlyOnceAnotherIsReachable() {
+        FakeConnection replacement = waitForReplacement();
+
+        replacement.handler.onOpen();
+
+        assertThat(connection.isClosed).isTrue();
+        assertThat(replacement.frames.getFirst().getHello().getResume()).isTrue();
+    }
+
+    @Test
+    void staysAtGatewayThatAnswersBeforeAnotherIsReached() {
+        FakeConnection replacement = waitForReplacement();
+
+        connection.deliverFrame(ServerFrame.newBuilder().setPong(true));
+
+        assertThat(replacement.isClosed).isTrue();
+        assertThat(connection.isClosed).isFalse();
+    }
+
+    private FakeConnection waitForReplacement() {
+        client.submit(Actions.breakBlock(POSITION), results::add);
+        network.advanceTime(Duration.ofMillis(2500));
+        assertThat(network.connections).hasSize(2);
+        assertThat(connection.isClosed).isFalse();
+        return network.connections.getLast();
+    }
+
+    @Test
     void waitsForWholeSilenceTimeoutAfterKeepalive() {
         while (!connection.frames.getLast().getPing()) {
             connection.deliverFrame(ServerFrame.newBuilder());

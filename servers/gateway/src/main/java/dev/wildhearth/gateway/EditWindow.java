@@ -200,8 +200,8 @@ final class EditWindow {
                         .setReason(reason));
     }
 
-    private void updateCredits(PlayerReply.Completed completed, long sendNanos, long nowNanos) {
-        credits.recordReply(nowNanos - sendNanos, services.load().getPeakDelayNanos(), nowNanos);
+    private void updateCredits(PlayerReply.Completed completed, long sendNanos, long outsideNanos, long nowNanos) {
+        credits.recordReply(nowNanos - sendNanos, services.load().getPeakDelayNanos(), outsideNanos, nowNanos);
         services.degradation()
                 .recordEdit(
                         TimeUnit.MICROSECONDS.toNanos(completed.lockWaitMicros()),
@@ -264,6 +264,8 @@ final class EditWindow {
         private final Actor actor;
         private final long arrivalNanos;
         private final long clientWaitNanos;
+        private final long clientBacklogCount;
+        private final long clientRoundTripNanos;
         private PlayerRequest.Pace pace;
 
         /** When the edit was first sent to a worker, or 0. */
@@ -280,6 +282,8 @@ final class EditWindow {
             this.actor = actor;
             this.arrivalNanos = arrivalNanos;
             clientWaitNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(edit.getBacklogMillis()));
+            clientBacklogCount = Integer.toUnsignedLong(edit.getBacklogCount());
+            clientRoundTripNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(edit.getRoundTripMillis()));
             // A refusing player's rate at this gateway is only its share, which can be below the ordinary rate.
             boolean isOrdinary = !credits.isRefusing() && ordinaryEdits.tryConsume(1, arrivalNanos);
             pace = isOrdinary ? PlayerRequest.Pace.ORDINARY : PlayerRequest.Pace.BULK;
@@ -312,7 +316,10 @@ final class EditWindow {
         private void recordDispatch(long nowNanos) {
             sendNanos = nowNanos;
             boolean wasRefusing = credits.isRefusing();
-            credits.recordDispatch(clientWaitNanos + lastArrivalNanos - arrivalNanos, nowNanos);
+            credits.recordDispatch(
+                    clientWaitNanos + lastArrivalNanos - arrivalNanos,
+                    clientBacklogCount + lastAdmitted - sequenceNumber,
+                    nowNanos);
             if (credits.isOverdue(nowNanos - arrivalNanos)) {
                 pace = PlayerRequest.Pace.OVERDUE;
             }
@@ -340,7 +347,7 @@ final class EditWindow {
             long nowNanos = services.loop().getMonotonicNanos();
             if (limits != null) {
                 limits.chargeExtraCost(completed.extraCost());
-                updateCredits(completed, sendNanos, nowNanos);
+                updateCredits(completed, sendNanos, clientRoundTripNanos - (nowNanos - arrivalNanos), nowNanos);
             }
             outcomes[(int) (sequenceNumber % SIZE)] =
                     completed.outcome().equals(Outcome.SAVED) ? Outcome.SAVED : completed.outcome();

@@ -11,20 +11,33 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EditCreditsTest {
     private final EditCredits credits = new EditCredits(0);
     private long nowNanos;
+    private long submissionIntervalMillis = 20;
+    private long gatewayDelayMillis;
 
     @ParameterizedTest
     @CsvSource({"20, 128", "200, 128", "500, 11", "1250, 7", "4000, 6"})
-    void convergesOnWindowThatDependsOnRoundTrip(long roundTripMillis, int expectedSize) {
+    void convergesOnWindowThatDependsOnDelayInCluster(long delayMillis, int expectedSize) {
         for (int round = 0; round < 40; round++) {
-            runRound(0, 10, roundTripMillis);
+            runRound(0, delayMillis, delayMillis);
         }
 
-        assertThat(credits.getWindowSize()).isBetween(expectedSize, expectedSize + 1);
+        assertThat(getCreditCount()).isBetween(expectedSize, expectedSize + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 128", "150, 11"})
+    void addsCreditsForRoundTripUnlessGatewayDelayExplainsIt(long delayMillis, int expectedSize) {
+        gatewayDelayMillis = delayMillis;
+        for (int round = 0; round < 40; round++) {
+            runRound(0, 10, 500);
+        }
+
+        assertThat(getCreditCount()).isBetween(expectedSize, expectedSize + 1);
     }
 
     @Test
     void refusesWhileWaitGrowsAndStopsAfterwards() {
-        for (long waitMillis = 0; waitMillis <= 900; waitMillis += 150) {
+        for (long waitMillis = 0; waitMillis <= 1200; waitMillis += 150) {
             runRound(waitMillis, 300, 300);
         }
         assertThat(credits.toMessage(0).getMaxWaitMillis()).isEqualTo(300);
@@ -36,10 +49,23 @@ class EditCreditsTest {
         assertThat(credits.toMessage(0).getMaxWaitMillis()).isZero();
     }
 
-    /** The gateway sees only 60 ms of each round trip; the rest is spent in its sockets. */
+    @Test
+    void refusesNothingIfBacklogGrowsByFewEdits() {
+        submissionIntervalMillis = 400;
+
+        for (long waitMillis = 0; waitMillis <= 3000; waitMillis += 150) {
+            runRound(waitMillis, 300, 300);
+        }
+
+        assertThat(credits.isRefusing()).isFalse();
+    }
+
+    /** The gateway measures only 160 ms of each round trip; the rest is spent in its sockets. */
     @Test
     void refusesWhenEveryRoundTripIsAsLongAsOutage() {
-        for (long waitMillis = 0; waitMillis <= 2400; waitMillis += 1200) {
+        gatewayDelayMillis = 100;
+
+        for (long waitMillis = 0; waitMillis <= 3600; waitMillis += 1200) {
             runRound(waitMillis, 60, 2000);
         }
 
@@ -47,8 +73,9 @@ class EditCreditsTest {
     }
 
     @Test
-    void refusesNothingWhileBacklogOfOutageDrains() {
-        runRound(0, 4000, 4000);
+    void refusesNothingWhileBacklogOfTwoOutagesDrains() {
+        runRound(0, 2000, 2000);
+        runRound(1800, 2000, 2000);
 
         for (long waitMillis = 3500; waitMillis >= 0; waitMillis -= 100) {
             runRound(waitMillis, 300, 300);
@@ -57,32 +84,40 @@ class EditCreditsTest {
     }
 
     @Test
-    void refusesIfBacklogOfOutageDoesNotDrain() {
+    void refusesIfBacklogOfOutageGrows() {
         runRound(0, 2000, 2000);
 
         for (int round = 0; round < 20; round++) {
-            runRound(1900, 300, 300);
+            runRound(1900 + 60 * round, 300, 300);
         }
 
         assertThat(credits.isRefusing()).isTrue();
     }
 
     @Test
-    void refusesNothingBehindPlayersOwnLink() {
+    void refusesNothingWithoutStandingQueue() {
         for (long waitMillis = 0; waitMillis <= 9000; waitMillis += 300) {
-            runRound(waitMillis, 10, 600);
+            runRound(waitMillis, 200, 600);
             assertThat(credits.isRefusing()).isFalse();
         }
     }
 
+    private int getCreditCount() {
+        return (int) credits.toMessage(0).getMaxSequenceNumber();
+    }
+
     private void runRound(long waitMillis, long serverLatencyMillis, long roundTripMillis) {
-        int editCount = credits.getWindowSize();
+        int editCount = getCreditCount();
         for (int index = 0; index < editCount; index++) {
-            credits.recordDispatch(MILLISECONDS.toNanos(waitMillis), nowNanos);
+            credits.recordDispatch(MILLISECONDS.toNanos(waitMillis), waitMillis / submissionIntervalMillis, nowNanos);
         }
         nowNanos += MILLISECONDS.toNanos(roundTripMillis);
         for (int index = 0; index < editCount; index++) {
-            credits.recordReply(MILLISECONDS.toNanos(serverLatencyMillis), 0, nowNanos);
+            credits.recordReply(
+                    MILLISECONDS.toNanos(serverLatencyMillis),
+                    MILLISECONDS.toNanos(gatewayDelayMillis),
+                    MILLISECONDS.toNanos(roundTripMillis - serverLatencyMillis),
+                    nowNanos);
         }
     }
 }

@@ -61,6 +61,10 @@ final class ShapedLink {
         idleNanos = Math.max(idleNanos, stallEndNanos);
     }
 
+    boolean isStalled() {
+        return loop.getMonotonicNanos() < stallEndNanos;
+    }
+
     void sendUp(Runnable delivery) {
         uplink.deliverAfterDelay(loop.getMonotonicNanos(), delivery);
     }

@@ -142,6 +142,16 @@ final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, Client
 
     @Override
     public Transport.Connection connect(int gatewayIndex, Handler handler) {
+        if (link.isStalled()) {
+            // The handshake is lost.
+            return new Transport.Connection() {
+                @Override
+                public void send(ClientFrame frame) {}
+
+                @Override
+                public void close() {}
+            };
+        }
         connectionCount++;
         latestHandler = handler;
         ConnectionHandler<byte[]> session = fixture.gateways.get(gatewayIndex).acceptPlayer(new GatewaySide(handler));

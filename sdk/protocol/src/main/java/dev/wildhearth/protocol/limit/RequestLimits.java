@@ -28,7 +28,7 @@ public final class RequestLimits {
     private static final int EDITS_PER_REQUEST = 16;
     private static final int FIELDS_PER_REQUEST = 128;
 
-    private static final int MAX_FIELDS_PER_EDIT = 15;
+    private static final int MAX_FIELDS_PER_EDIT = 17;
     private static final int MAX_FIELDS_PER_EXPECTED_BLOCK = 9;
     private static final int MAX_FIELDS_PER_STACK = 4;
 

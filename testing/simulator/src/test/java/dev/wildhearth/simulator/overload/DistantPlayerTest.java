@@ -3,27 +3,18 @@ package dev.wildhearth.simulator.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.simulator.TestCluster;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** One player has a round trip of 500 ms to an idle cluster. */
+/** One player has a long round trip to an idle cluster. */
 class DistantPlayerTest {
-    @Test
-    void savesTwentyEditsPerSecond() {
-        checkRate(20);
-    }
-
-    @Test
-    @KnownBug(id = "hang-35", failure = "failures of the distant player")
-    void savesHalfOfRateLimit() {
-        checkRate(50);
-    }
-
-    private static void checkRate(int editsPerSecond) {
+    @ParameterizedTest
+    @CsvSource({"500, 20", "500, 50", "300, 90", "1000, 50"})
+    void savesEditsBelowRateLimit(int roundTripMillis, int editsPerSecond) {
         try (var cluster = new TestCluster()) {
             var load = new OpenLoopLoad(cluster, 1);
-            load.setLinkDelay(Duration.ofMillis(500));
+            load.setLinkDelay(Duration.ofMillis(roundTripMillis));
 
             OpenLoopLoad.Phase phase = load.runPhase(editsPerSecond, Duration.ofSeconds(30));
             load.waitUntilResolved();

@@ -10,20 +10,18 @@ import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One zone loses power under load, or is cut off from the others while players still reach its gateway. */
 class ZoneOutageTest {
-    @Test
-    @KnownBug(id = "hang-34", failure = "failures after the power loss")
-    void refusesNoEditAfterPowerLossAtThirdOfCapacity() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void refusesNoEditAfterPowerLossAtThirdOfCapacity(int zoneIndex) {
         try (var cluster = new TestCluster()) {
             var load = new OpenLoopLoad(cluster, 120);
             cluster.servers.setCpuCosts(CpuCosts.MEASURED);
@@ -33,7 +31,7 @@ class ZoneOutageTest {
             load.runPhase(360, Duration.ofSeconds(3));
 
             cluster.servers.getNodes().stream()
-                    .filter(node -> node.getId().index() % 3 == 1)
+                    .filter(node -> node.getId().index() % 3 == zoneIndex)
                     .forEach(ClusterNode::losePower);
             OpenLoopLoad.Phase outage = load.runPhase(360, Duration.ofSeconds(10));
             load.waitUntilResolved();
@@ -41,6 +39,7 @@ class ZoneOutageTest {
             assertThat(outage.getFailedCount())
                     .as("failures after the power loss: %s", outage)
                     .isZero();
+            assertThat(outage.getMaxLatency()).isLessThan(Duration.ofSeconds(4));
         }
     }
 

@@ -173,6 +173,20 @@ class EditAgeTest {
         assertThat(status).isEqualTo(EditResult.Status.EXPIRED);
     }
 
+    @Test
+    void waitForFirstLoginCountsTowardAge() {
+        cluster.servers.getNodes(Role.GATEWAY).forEach(ClusterNode::pauseProcess);
+        PlayerClient client = cluster.startClient(
+                1, ClientSettings.DEFAULTS.withViewRadiusChunks(1).withMaxEditAge(Duration.ofSeconds(2)));
+        var lateResult = client.getSdk().submitAsync(Town.changeAllChunks());
+        cluster.runMillis(2500);
+        var timelyResult = client.getSdk().submitAsync(Town.changeAllChunks());
+        cluster.servers.getNodes(Role.GATEWAY).forEach(ClusterNode::ensureRunning);
+
+        assertThat(cluster.waitForResult(lateResult).status()).isEqualTo(EditResult.Status.EXPIRED);
+        assertThat(cluster.waitForResult(timelyResult).status()).isEqualTo(EditResult.Status.SAVED);
+    }
+
     private void assertOnlyLateEditExpires(PlayerClient client) {
         cluster.waitUntil(client.getSdk()::isConnected);
         assertThat(cluster.runEdit(client, Town.changeAllChunks()).status())
