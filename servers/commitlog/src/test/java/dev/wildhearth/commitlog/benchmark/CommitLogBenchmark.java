@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * be deleted afterwards. See docs/performance-cluster.md.
  */
 public final class CommitLogBenchmark {
-    private static final int FENCED_RESOURCE_COUNT = 2_000_000;
+    private static final int FENCED_RESOURCE_COUNT = 3_100_000;
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(5);
 
     private CommitLogBenchmark() {}

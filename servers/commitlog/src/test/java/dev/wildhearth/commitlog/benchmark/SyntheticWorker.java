@@ -20,14 +20,17 @@ import java.util.stream.IntStream;
 
 /**
  * Submits batches on a fixed schedule, and times each from its scheduled submission. An edit has 2.5 guards on average,
- * spread over all fenced resources, and 64 bytes of deltas in two random partitions.
+ * spread over all fenced resources, and 80 bytes of deltas in two random partitions. As in {@code tenfold.yaml}, one edit
+ * in 12.5 also fences another resource, which is later retired.
  */
 final class SyntheticWorker implements CommitStream.Listener {
     static final Duration STEP_DURATION = Duration.ofSeconds(8);
 
-    private static final Duration BATCH_INTERVAL = Duration.ofMillis(2);
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(3);
+    private static final Duration TICK_PERIOD = Duration.ofMillis(1);
+    private static final double FENCES_PER_EDIT = 0.08;
     private static final FencingToken TOKEN = new FencingToken(1);
-    private static final int DELTA_BYTES = 32;
+    private static final int DELTA_BYTES = 40;
 
     /** Batches that fall due beyond this limit are omitted, which lowers the accepted rate. */
     private static final int MAX_PENDING_BATCH_COUNT = 250;
@@ -42,6 +45,8 @@ final class SyntheticWorker implements CommitStream.Listener {
     private final LongArrayList stepLatencyNanos = new LongArrayList();
     private int fencedCount;
     private int resourceIndex;
+    private long temporaryFenceCount;
+    private long lastTickNanos;
     private long nextDueNanos;
     private long stepEditCount;
     private long acceptedBytes;
@@ -71,7 +76,11 @@ final class SyntheticWorker implements CommitStream.Listener {
         }
         double editsPerBatch = BATCH_INTERVAL.toNanos() / 1e9 * rates.getFirst() / workerCount;
         nextDueNanos = context.loop().getMonotonicNanos();
-        EventLoop.Timer timer = context.loop().scheduleRepeating(BATCH_INTERVAL, () -> submitDueBatches(editsPerBatch));
+        lastTickNanos = nextDueNanos;
+        EventLoop.Timer timer = context.loop().scheduleRepeating(TICK_PERIOD, () -> {
+            requestDueFences(FENCES_PER_EDIT * rates.getFirst() / workerCount);
+            submitDueBatches(editsPerBatch);
+        });
         context.loop().schedule(STEP_DURATION, () -> {
             timer.cancel();
             reportStep(rates.getFirst());
@@ -81,12 +90,19 @@ final class SyntheticWorker implements CommitStream.Listener {
 
     @Override
     public void onFenced(ResourceId resourceId, FencingToken token, long minReadPosition) {
-        fencedCount++;
+        if (token.equals(TOKEN)) {
+            fencedCount++;
+        } else {
+            stream.retireFence(resourceId, token);
+        }
     }
 
     @Override
     public void onFenceRefused(ResourceId resourceId, FencingToken token) {
-        throw new IllegalStateException("fence refused; the cluster must be new: resourceId=" + resourceId);
+        // A retirement can raise the floor of a temporary fence that is in flight.
+        if (token.equals(TOKEN)) {
+            throw new IllegalStateException("fence refused; the cluster must be new: resourceId=" + resourceId);
+        }
     }
 
     @Override
@@ -100,6 +116,20 @@ final class SyntheticWorker implements CommitStream.Listener {
     @Override
     public void onBatchRefused(String reason) {
         throw new IllegalStateException("batch refused: reason=" + reason);
+    }
+
+    /** The wall clock stands in for the lock service's counter of tokens. */
+    private void requestDueFences(double fencesPerSecond) {
+        long nowNanos = context.loop().getMonotonicNanos();
+        int count = (int) (fencesPerSecond * (nowNanos - lastTickNanos) / 1e9
+                + context.random().nextDouble());
+        lastTickNanos = nowNanos;
+        for (int index = 0; index < count; index++) {
+            long playerId = ((context.nodeId().index() + 1L) << Integer.SIZE) + temporaryFenceCount++;
+            stream.fenceResource(
+                    ResourceId.ofPlayer(playerId),
+                    new FencingToken(context.loop().getWallClockMillis()));
+        }
     }
 
     private void submitDueBatches(double editsPerBatch) {
