@@ -41,6 +41,7 @@
     <module>testing/harness</module>
     <module>testing/system-tests</module>
     <module>examples/auction</module>
+    <module>examples/chat</module>
     <module>examples/land-claims</module>
     <module>examples/furnace</module>
     <module>examples/flowing-water</module>

@@ -52,6 +52,13 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-chat</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-land-claims</artifactId>
       <version>${project.version}</version>
       <type>pom</type>

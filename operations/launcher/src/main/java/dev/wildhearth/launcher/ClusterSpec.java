@@ -66,6 +66,6 @@ public record ClusterSpec(
         for (var section : new TreeMap<>(sections).entrySet()) {
             config = config.withSection(section.getKey(), section.getValue());
         }
-        return faultInjection ? config.withSection(TestingSettings.SECTION, new TestingSettings(true)) : config;
+        return faultInjection ? config.withField(TestingSettings.SECTION + ".fault_injection", "true") : config;
     }
 }

@@ -12,20 +12,24 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Holds the data and the close of connections with blocked peers, and releases them when the partition heals, as TCP
  * retransmission would. A new connection carries nothing until both of its directions are unblocked. The keepalive
- * timeout bounds what is held. It also delays what a slow node sends, in order.
+ * timeout bounds what is held. It also delays what a node sends, in order, if it is slow or the peer is in another zone.
  */
 public final class NetworkPartition implements NettyNetwork.Interceptor {
     private final EventLoop loop;
+    private final Function<NodeId, Duration> linkDelays;
     private final Set<HoldingGate> gates = new LinkedHashSet<>();
     private Set<NodeId> blockedInboundPeers = Set.of();
     private Set<NodeId> blockedOutboundPeers = Set.of();
     private Duration sendDelay = Duration.ZERO;
 
-    public NetworkPartition(EventLoop loop) {
+    /** {@code linkDelays} returns the permanent delay of what this node sends to a peer. */
+    public NetworkPartition(EventLoop loop, Function<NodeId, Duration> linkDelays) {
+        this.linkDelays = linkDelays;
         this.loop = loop;
     }
 
@@ -49,6 +53,7 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
 
     private final class HoldingGate implements TrafficGate {
         private final NodeId peer;
+        private final Duration linkDelay;
         private final Queue<Runnable> inboundEvents = new ArrayDeque<>();
         private final Queue<Runnable> outboundEvents = new ArrayDeque<>();
         private final Queue<Runnable> delayedEvents = new ArrayDeque<>();
@@ -56,6 +61,7 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
 
         HoldingGate(NodeId peer) {
             this.peer = peer;
+            linkDelay = linkDelays.apply(peer);
         }
 
         @Override
@@ -75,7 +81,7 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
             if (delaysSends()) {
                 delayedEvents.add(event);
                 loop.schedule(
-                        sendDelay,
+                        sendDelay.plus(linkDelay),
                         () -> Optional.ofNullable(delayedEvents.poll()).ifPresent(this::enqueueOutbound));
             } else {
                 enqueueOutbound(event);
@@ -102,7 +108,9 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
         }
 
         private boolean delaysSends() {
-            return !delayedEvents.isEmpty() || (!sendDelay.isZero() && peer.role() != Role.ADMIN);
+            return !delayedEvents.isEmpty()
+                    || !linkDelay.isZero()
+                    || (!sendDelay.isZero() && peer.role() != Role.ADMIN);
         }
 
         private void enqueueOutbound(Runnable event) {

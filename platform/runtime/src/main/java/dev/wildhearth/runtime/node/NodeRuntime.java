@@ -94,13 +94,15 @@ public final class NodeRuntime implements Closeable {
                 Optional.empty(),
                 directory.getTrustedCertificatesFile(),
                 fileMonitor);
-        boolean injectsFaults = nodeId.role() != Role.ADMIN
-                && topology.getConfig()
-                        .getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS)
-                        .faultInjection();
+        TestingSettings testing = nodeId.role() == Role.ADMIN
+                ? TestingSettings.DEFAULTS
+                : topology.getConfig().getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS);
         var disk = new FileDisk(directory.getDataDirectory(nodeId), metrics.getDiskWriteCounter());
         loop = new NettyEventLoop(nodeId.toString(), readInterval, failureHandler);
-        NetworkPartition partition = injectsFaults ? new NetworkPartition(loop) : null;
+        NetworkPartition partition = testing.interceptsTraffic()
+                ? new NetworkPartition(
+                        loop, peer -> testing.computeLinkDelay(topology.findNode(nodeId), topology.findNode(peer)))
+                : null;
         network = new NettyNetwork(
                 loop,
                 topology.getConfig().getWorldInstanceId(),
@@ -111,7 +113,9 @@ public final class NodeRuntime implements Closeable {
                 partition == null ? _ -> TrafficGate.OPEN : partition);
         var random = new SplittableRandom(new SecureRandom().nextLong());
         var realContext = new NodeContext(nodeId, loop, network, topology, disk, random, metrics);
-        context = partition == null ? realContext : FaultInjector.decorateContext(realContext, partition);
+        context = partition != null && testing.faultInjection()
+                ? FaultInjector.decorateContext(realContext, partition)
+                : realContext;
         loop.execute(() -> VersionGate.setThreadPolicy(clusterVersion));
         loop.execute(() -> pollFiles(loop.createBlockingExecutor("config", 1)));
     }

@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.HostConfig;
 import dev.wildhearth.runtime.fault.FaultCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -94,6 +95,26 @@ class FaultInjectionTest {
         injectFault(admin, new FaultCommand.ClearFaults());
         client.getContext().loop().execute(() -> connection.send("second"));
         assertThat(List.of(recorder.takeEvent(), recorder.takeEvent())).containsExactly("first", "second");
+    }
+
+    @Test
+    void delaysBothDirectionsBetweenZonesWithoutAcceptingFaults() throws InterruptedException {
+        nodes.directory.saveConfig(nodes.directory
+                .loadConfig()
+                .withHost(new HostConfig("local", "127.0.0.1", "", "", "a", List.of("lock-0")))
+                .withHost(new HostConfig("distant", "127.0.0.1", "", "", "b", List.of("worker-0")))
+                .withField("testing.inter_zone_round_trip", "300ms"));
+        nodes.startServer();
+        NodeRuntime distantClient = nodes.startRuntime(CLIENT_ID);
+        Connection<String> connection = connectAndSend(distantClient, PROTOCOL, recorder, "first");
+        assertThat(recorder.takeEvent()).isEqualTo("first");
+
+        long startNanos = System.nanoTime();
+        distantClient.getContext().loop().execute(() -> connection.send("second"));
+
+        assertThat(recorder.takeEvent()).isEqualTo("second");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(300));
+        assertThat(injectFault(admin, new FaultCommand.SetDiskFull(true))).isFalse();
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.wildhearth.client.Transport;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.client.bot.BotDriver;
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.GameMessage;
 import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.world.BlockPosition;
@@ -51,6 +52,7 @@ final class Bot implements ClientListener {
     private final ContainerBehaviour containers;
     private final TradeBehaviour trades;
     private final PluginBehaviour plugin;
+    private final ChatBehaviour chat;
     private final @Nullable AbuseBehaviour abuse;
     private final boolean isSampledViewer;
     private final int viewRadiusChunks;
@@ -107,6 +109,7 @@ final class Bot implements ClientListener {
         containers = new ContainerBehaviour(session);
         trades = new TradeBehaviour(session);
         plugin = new PluginBehaviour(session, driver);
+        chat = new ChatBehaviour(session);
         abuse = abusiveSockets == null ? null : new AbuseBehaviour(session, abusiveSockets);
     }
 
@@ -175,6 +178,8 @@ final class Bot implements ClientListener {
             case CONTAINER_TRANSFER -> containers.transferItems(action, edit);
             case CONTAINER_EXCHANGE, CONTAINER_WITHDRAW -> containers.exchangeItems(action, edit);
             case TRADE -> trades.offerTrade(action, edit);
+            case AREA_CHAT -> chat.sendToArea(edit);
+            case PRIVATE_CHAT -> chat.sendToPlayer(action, edit);
             case PLUGIN -> plugin.performAction(action.name(), edit);
         };
         shard.recorder().countAction(player, action, !wasSubmitted);
@@ -241,6 +246,11 @@ final class Bot implements ClientListener {
             inventory.applySlots(update.getIsSnapshot(), update.getSlotsList());
             update.getDataList().forEach(trades::applyData);
         }
+    }
+
+    @Override
+    public void onGameMessage(GameMessage message) {
+        chat.handleMessage(message);
     }
 
     @Override

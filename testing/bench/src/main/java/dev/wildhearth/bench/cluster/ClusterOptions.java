@@ -72,6 +72,10 @@ public record ClusterOptions(
         deployment
                 .serverMemoryLimitGib()
                 .ifPresent(limitGib -> values.put("jvm.memory_limit_bytes", (long) (limitGib * (1 << 30))));
+        if (deployment.interZoneRoundTripMillis() > 0) {
+            values.put(
+                    "testing.inter_zone_round_trip", Math.round(deployment.interZoneRoundTripMillis() * 1000) + "us");
+        }
         settings.forEach((path, text) -> values.put(
                 path, Objects.requireNonNullElse(YamlParsers.createParser().<Object>load(text), "")));
         int workers = selectCount(workerCount, deployment.workerCount());

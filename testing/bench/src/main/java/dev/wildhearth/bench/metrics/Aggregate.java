@@ -17,6 +17,9 @@ final class Aggregate {
     /** Counted at the time of the acknowledgement; everything else is counted at its start. */
     long savedCount;
 
+    long savedMessageCount;
+    long deliveredMessageCount;
+
     long egressBytes;
     long playerSeconds;
 

@@ -147,6 +147,12 @@ public final class Measurements {
                     gatewayEdits.add(edit);
                 }
             }
+            case Sample.MessageEvent event ->
+                findAggregate(event.scheduledMicros(), groups.get(event.groupIndex()))
+                        .ifPresent(aggregate -> {
+                            aggregate.savedMessageCount += event.isDelivery() ? 0 : 1;
+                            aggregate.deliveredMessageCount += event.isDelivery() ? 1 : 0;
+                        });
             case Sample.Interval interval -> addInterval(interval);
             case Sample.PlayerPhase player -> addPlayerPhase(player);
             case Sample.ChangeSaved save -> visibility.addSave(save, clockDriftRatio);

@@ -36,6 +36,7 @@ record MetricCalculator(Measurements measurements) {
                     case GOODPUT_PER_S, GOODPUT_RATIO ->
                         !sampleClass.action().isEmpty() && !sampleClass.isMachineStep();
                     case EGRESS_BYTES_PER_PLAYER_S,
+                            LOST_MESSAGE_FRACTION,
                             STARVED_PLAYER_FRACTION,
                             ONLINE_PLAYER_COUNT,
                             UNANSWERED_LOGIN_COUNT -> sampleClass.action().isEmpty();
@@ -89,6 +90,10 @@ record MetricCalculator(Measurements measurements) {
             case FAILED_FRACTION -> computeFraction(selectEdits(limit, selection), aggregate -> aggregate.failedCount);
             case RULE_REJECTED_FRACTION ->
                 computeFraction(selectEdits(limit, selection), aggregate -> aggregate.rejectedCount);
+            case LOST_MESSAGE_FRACTION ->
+                divide(
+                        selection.sumCounts(aggregate -> aggregate.savedMessageCount - aggregate.deliveredMessageCount),
+                        selection.sumCounts(aggregate -> aggregate.savedMessageCount));
             case RECOVERY_S ->
                 selection.listPhases().stream()
                         .flatMap(phase -> computeRecoverySeconds(phase).stream())

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the coordinator observed during a run.
  *
- * @param roundTripMillis the TCP round trip from the coordinator to the farthest lock replica
+ * @param roundTripMillis the TCP round trip from the coordinator to the farthest lock replica, plus the emulated one
  * @param setting {@code null} unless a coordinator started the bots
  */
 public record RunRecord(

@@ -50,6 +50,10 @@ public sealed interface Sample {
     @Tag(40)
     record PluginEdit(String name, Edit edit) implements Sample {}
 
+    /** The acknowledgement of a chat line, or its delivery to the player whom it names. The group is the sender's. */
+    @Tag(45)
+    record MessageEvent(long scheduledMicros, int groupIndex, boolean isDelivery) implements Sample {}
+
     /** A value of a latency metric that belongs to no action. */
     @Tag(2)
     record Interval(Metric.Latency metric, long startMicros, long durationMicros, int groupIndex) implements Sample {}

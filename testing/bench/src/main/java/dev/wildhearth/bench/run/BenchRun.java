@@ -39,6 +39,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.fault.TestingSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -180,7 +181,12 @@ public final class BenchRun {
     private void measureAndAudit(Cluster cluster, Consumer<PlayerSessions> script) throws IOException {
         var monitor = new ServerMonitor(cluster);
         var faults = new FaultRunner(cluster, monitor, log, scenario);
-        double roundTripMillis = monitor.measureRoundTripMillis();
+        double roundTripMillis = monitor.measureRoundTripMillis()
+                + cluster.getConfig()
+                                .getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS)
+                                .interZoneRoundTrip()
+                                .toNanos()
+                        / 1e6;
         RunRecord.Setting setting;
         InetSocketAddress address =
                 options.listenAddress().orElseGet(() -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

@@ -44,7 +44,9 @@ public record Action(
         CONTAINER_EXCHANGE,
         CONTAINER_WITHDRAW,
         TRADE,
-        PLUGIN;
+        PLUGIN,
+        AREA_CHAT,
+        PRIVATE_CHAT;
 
         private final String scenarioName = Names.formatName(this);
 

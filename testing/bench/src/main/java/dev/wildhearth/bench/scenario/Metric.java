@@ -39,7 +39,8 @@ public sealed interface Metric {
         GENERATOR_READ_LAG,
         OFFER_ACK,
         NEAR_VISIBILITY,
-        LOGIN_WAIT
+        LOGIN_WAIT,
+        MESSAGE
     }
 
     enum Statistic {
@@ -69,6 +70,7 @@ public sealed interface Metric {
     enum Scalar implements Metric {
         FAILED_FRACTION,
         RULE_REJECTED_FRACTION,
+        LOST_MESSAGE_FRACTION,
         RECOVERY_S,
         REDUNDANCY_RESTORED_S,
         STORE_TRANSFER_BYTES,

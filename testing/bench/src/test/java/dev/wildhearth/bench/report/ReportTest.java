@@ -208,6 +208,19 @@ class ReportTest {
     }
 
     @Test
+    void countsLostMessagesInTheGroupOfTheirSender() throws IOException {
+        for (int index = 0; index < 4; index++) {
+            samples.add(new Sample.MessageEvent(11_000_000 + index, 0, false));
+            samples.add(new Sample.MessageEvent(11_000_000 + index, 1, false));
+            samples.add(new Sample.MessageEvent(11_000_000 + index, 1, true));
+        }
+        samples.add(new Sample.MessageEvent(11_000_000, 0, true));
+
+        assertThat(computeValue("lost_message_fraction, groups: [first]")).isEqualTo(0.75);
+        assertThat(computeValue("lost_message_fraction, groups: [second]")).isZero();
+    }
+
+    @Test
     void countsGoodputOfPlayerEditsAtTheirScheduledTime() throws IOException {
         addEdit(9.9, 1000, 0, Outcome.SAVED);
         addEdit(5, 1, 1, Outcome.SAVED);

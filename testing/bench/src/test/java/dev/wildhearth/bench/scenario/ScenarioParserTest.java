@@ -29,6 +29,8 @@ class ScenarioParserTest {
         "faults,12000,12000",
         "upgrade,12000,12000",
         "plugin,30,30",
+        "chat,2000,120000",
+        "sites,1500,1500",
         "tenfold,24000,120000",
         "dense,24000,24000",
         "overload,2000,2000",

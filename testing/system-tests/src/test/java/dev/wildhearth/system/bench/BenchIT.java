@@ -168,6 +168,45 @@ class BenchIT {
         }
     }
 
+    @Test
+    void deliversEveryChatLineAcrossDistantZones() throws IOException {
+        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), """
+                schema_version: 1
+                name: chat
+                seed: 1
+                deployment: {gateway_count: 1, worker_count: 1, zone_count: 3, inter_zone_round_trip_ms: 10}
+                world: {side_chunks: 16}
+                regions: {town: {center: [0.5, 0.5], size_chunks: [2, 2]}}
+                groups:
+                  town:
+                    player_count: 10
+                    placement: {region: town}
+                    view_radius_chunks: 1
+                    arrivals: {process: poisson, edits_per_s: 2}
+                    actions: [{type: area_chat}, {type: private_chat, target: {group: town}}]
+                phases: [{name: steady, duration_s: 4}]
+                pass_criteria: {invariants: all}
+                """);
+        Path results = directory.resolve("results");
+
+        String output = runCommand(
+                        "bench",
+                        scenario,
+                        "--output=" + results,
+                        "--plugin=" + System.getProperty("examples.jarPattern").formatted("chat"),
+                        TestClusters.OPTIONS)
+                .output();
+
+        assertThat(results.resolve("report.json")).as(output).exists();
+        JsonNode report = Json.MAPPER.readTree(results.resolve("report.json").toFile());
+        assertThat(report.get("invariants")).as(output).isNotEmpty().allMatch(JsonNode::booleanValue);
+        assertThat(report.at("/summary/lost_message_fraction").asDouble(-1))
+                .as(output)
+                .isZero();
+        // A probe and a commit each need another zone.
+        assertThat(report.at("/summary/message_p50_ms").asDouble(-1)).as(output).isGreaterThan(20);
+    }
+
     /** The same jars in another directory stand for the previous release. */
     @Test
     void drivesAPluginOnItsOwnTerrainThroughAnUpgrade() throws IOException {

@@ -74,12 +74,13 @@ public final class LockFailoverBenchmark {
                 Integer.parseInt(arguments[1]),
                 false,
                 Map.of());
-        // The default heap would be one share among those of all listed workers. Frequent snapshots make an empty
+        // The launcher would size the heap and select the compiler as if all listed nodes ran. Frequent snapshots make
+        // an empty
         // replica need one.
         ClusterInitializer.initializeCluster(
                 directory.root(),
                 spec.createConfig(directory.getConfigFile())
-                        .withField("jvm.options.lock", "[-Xmx2g, -Xms1g]")
+                        .withField("jvm.options.lock", "[-Xmx2g, -Xms2g, -XX:TieredStopAtLevel=4]")
                         .withField("world.side_chunks", Integer.toString(TenfoldReports.SIDE_CHUNKS))
                         .withField("consensus.snapshot_entry_count", "2000"));
         var runtimes = new ArrayList<NodeRuntime>();
