@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * up once for many frames. A reply leaves in the next round, and takes all waiting changes with it. Otherwise a
  * connection is flushed once the {@link FlushDelay} of any unsent change has passed since its commit.
  *
- * <p>A round flushes a bounded number of those, and none while their I/O thread is behind. Overload therefore delays
- * changes, which makes frames fewer and larger, and does not delay replies.
+ * <p>A round flushes a bounded number of those, in steps that yield to input, and none while their I/O thread is behind.
+ * Overload therefore delays changes, which makes frames fewer and larger, and does not delay requests or replies.
  */
 final class FlushScheduler {
 
@@ -21,6 +21,10 @@ final class FlushScheduler {
 
     /** Such a flush moves a view or adds snapshots, which takes tens of microseconds. */
     private static final int MAX_LOAD_FLUSHES_PER_ROUND = 32;
+
+    // A step takes about 0.3 ms, and the input of each I/O thread gets up to 1 ms between two steps.
+    private static final int MAX_DELAYED_FLUSHES_PER_STEP = 48;
+    private static final int MAX_LOAD_FLUSHES_PER_STEP = 4;
 
     /** The unit of deadlines. */
     private static final long TICK_NANOS = Duration.ofMillis(1).toNanos();
@@ -37,7 +41,11 @@ final class FlushScheduler {
     private final long roundIntervalNanos;
     private final Pacer roundPacer;
     private final SenderPrefetcher prefetcher = new SenderPrefetcher();
-    private final ArrayDeque<FrameSender> immediateSenders = new ArrayDeque<>();
+    private final Runnable viewStep = this::runViewStep;
+    private final ArrayDeque<FrameSender> replySenders = new ArrayDeque<>();
+
+    /** An element is obsolete unless the sender's {@code isLoadFlushRequested} is set. */
+    private final ArrayDeque<FrameSender> loadingSenders = new ArrayDeque<>();
 
     /** An element is obsolete unless its deadline is the sender's {@code flushTick}. */
     private final DeadlineWheel<FrameSender> delayedSenders = new DeadlineWheel<>(WHEEL_TICKS);
@@ -50,6 +58,12 @@ final class FlushScheduler {
     /** The time of the input that the loop is processing, or 0 if it has not been read. */
     private long inputNanos;
 
+    // The flushes that the current round may still run.
+    private int remainingLoadCount;
+    private int remainingDelayedCount;
+
+    private boolean isStepScheduled;
+
     FlushScheduler(EventLoop loop, Duration roundInterval, FlushDelay delay, CommitClock commitClock) {
         this.loop = loop;
         this.delay = delay;
@@ -58,36 +72,18 @@ final class FlushScheduler {
         roundPacer = new Pacer(loop, roundInterval, this::runRound).withName("gateway_round");
     }
 
-    void requestImmediateFlush(FrameSender sender) {
-        if (!sender.isImmediateFlushRequested) {
-            sender.isImmediateFlushRequested = true;
-            immediateSenders.addLast(sender);
-            roundPacer.requestRun();
-        }
+    /** Call it once for each frame with replies. */
+    void requestReplyFlush(FrameSender sender) {
+        replySenders.addLast(sender);
+        roundPacer.requestRun();
     }
 
-    /** Flushes all senders that have replies, and then some of those that only load their views. */
-    private void flushImmediateSenders(long nowNanos) {
-        prefetcher.prefetchSenders(immediateSenders, FrameSender::hasUrgentReplies);
-        for (int count = immediateSenders.size(); count > 0; count--) {
-            if (immediateSenders.getFirst().hasUrgentReplies()) {
-                flushFirstImmediateSender(nowNanos);
-            } else {
-                immediateSenders.addLast(immediateSenders.removeFirst());
-            }
-        }
-        for (int count = Math.min(immediateSenders.size(), MAX_LOAD_FLUSHES_PER_ROUND); count > 0; count--) {
-            flushFirstImmediateSender(nowNanos);
-        }
-        if (!immediateSenders.isEmpty()) {
+    void requestLoadFlush(FrameSender sender) {
+        if (!sender.isLoadFlushRequested) {
+            sender.isLoadFlushRequested = true;
+            loadingSenders.addLast(sender);
             roundPacer.requestRun();
         }
-    }
-
-    private void flushFirstImmediateSender(long nowNanos) {
-        FrameSender sender = immediateSenders.removeFirst();
-        sender.isImmediateFlushRequested = false;
-        flushSender(sender, nowNanos);
     }
 
     void requestDelayedFlush(FrameSender sender) {
@@ -121,25 +117,62 @@ final class FlushScheduler {
 
     private void runRound() {
         long nowNanos = loop.getMonotonicNanos();
-        flushImmediateSenders(nowNanos);
-        flushDueSenders(nowNanos);
+        prefetcher.prefetchSenders(replySenders, _ -> true);
+        while (!replySenders.isEmpty()) {
+            flushSender(replySenders.removeFirst(), nowNanos);
+        }
+        remainingLoadCount = MAX_LOAD_FLUSHES_PER_ROUND;
+        remainingDelayedCount = MAX_DELAYED_FLUSHES_PER_ROUND;
+        if (!isStepScheduled) {
+            runViewStep();
+        }
     }
 
-    private void flushDueSenders(long nowNanos) {
+    /** Runs a part of the round's flushes without replies. Input that arrives meanwhile precedes the next step. */
+    private void runViewStep() {
+        long nowNanos = loop.getMonotonicNanos();
+        boolean hasLoads = flushLoadingSenders(nowNanos);
+        isStepScheduled = flushDueSenders(nowNanos) || hasLoads;
+        if (isStepScheduled) {
+            loop.execute(viewStep);
+        }
+    }
+
+    /** Returns whether another step of this round has views to load. */
+    private boolean flushLoadingSenders(long nowNanos) {
+        int endCount = Math.max(0, remainingLoadCount - MAX_LOAD_FLUSHES_PER_STEP);
+        while (remainingLoadCount > endCount && !loadingSenders.isEmpty()) {
+            FrameSender sender = loadingSenders.removeFirst();
+            if (sender.isLoadFlushRequested) {
+                remainingLoadCount--;
+                flushSender(sender, nowNanos);
+            }
+        }
+        if (!loadingSenders.isEmpty() && remainingLoadCount == 0) {
+            roundPacer.requestRun();
+        }
+        return !loadingSenders.isEmpty() && remainingLoadCount > 0;
+    }
+
+    /** Returns whether another step of this round has due senders. */
+    private boolean flushDueSenders(long nowNanos) {
         if (timer == null) {
             roundTick = NO_TICK;
         }
         long nowTick = nowNanos / TICK_NANOS;
-        int remainingCount = MAX_DELAYED_FLUSHES_PER_ROUND;
+        int stepCount = 0;
         long prefetchedTick = NO_TICK;
         while (!delayedSenders.isEmpty()) {
             long tick = delayedSenders.getFirstDeadline();
             FrameSender sender = delayedSenders.getFirst();
             boolean isDue = sender.flushTick == tick;
-            if (isDue && (tick > nowTick || remainingCount-- == 0 || sender.isWriterSaturated())) {
+            if (isDue && (tick > nowTick || remainingDelayedCount == 0 || sender.isWriterSaturated())) {
                 // The next tick keeps the loop from spinning on a saturated I/O thread if the round interval is zero.
                 scheduleRound(Math.max(tick, nowTick + 1), nowNanos);
-                return;
+                return false;
+            }
+            if (isDue && stepCount++ == MAX_DELAYED_FLUSHES_PER_STEP) {
+                return true;
             }
             if (isDue && tick != prefetchedTick) {
                 prefetchedTick = tick;
@@ -147,13 +180,16 @@ final class FlushScheduler {
             }
             delayedSenders.removeFirst();
             if (isDue) {
+                remainingDelayedCount--;
                 flushSender(sender, nowNanos);
             }
         }
+        return false;
     }
 
     private static void flushSender(FrameSender sender, long nowNanos) {
         sender.flushTick = NO_TICK;
+        sender.isLoadFlushRequested = false;
         sender.flush(nowNanos);
     }
 

@@ -24,7 +24,7 @@ final class FrameSender implements FlushRequester {
     /** The deadline of the delayed flush. Owned by {@link FlushScheduler}, like the next field. */
     long flushTick = FlushScheduler.NO_TICK;
 
-    boolean isImmediateFlushRequested;
+    boolean isLoadFlushRequested;
 
     private final GatewayServices services;
     private final PlayerConnection connection;
@@ -118,8 +118,10 @@ final class FrameSender implements FlushRequester {
 
     /** Returns the fields of the next frame, which is sent at once. */
     ServerFrame.Builder startReply() {
-        requestImmediateFlush();
-        hasUrgentReplies = true;
+        if (!hasUrgentReplies) {
+            hasUrgentReplies = true;
+            services.flushScheduler().requestReplyFlush(this);
+        }
         return getReplies();
     }
 
@@ -137,7 +139,7 @@ final class FrameSender implements FlushRequester {
     }
 
     void requestImmediateFlush() {
-        services.flushScheduler().requestImmediateFlush(this);
+        services.flushScheduler().requestLoadFlush(this);
     }
 
     @Override
@@ -161,10 +163,6 @@ final class FrameSender implements FlushRequester {
     @Override
     public int prefetchDeadline() {
         return (int) flushTick;
-    }
-
-    boolean hasUrgentReplies() {
-        return hasUrgentReplies;
     }
 
     boolean isWriterSaturated() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.world.Mutation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -49,6 +50,30 @@ class FlushTest {
         assertThat(movedCount.getAsLong()).isLessThan(movers.size() / 2);
         fixture.runMillis(10);
         assertThat(movedCount.getAsLong()).isEqualTo(movers.size());
+    }
+
+    @Test
+    void runsOtherTasksWhileItSendsChangeToManyViewers() {
+        List<TestClient> viewers = IntStream.range(100, 300)
+                .mapToObj(playerId -> fixture.logIn(Integer.toString(playerId)))
+                .toList();
+        fixture.runMillis(2000);
+        LongSupplier servedCount = () -> viewers.stream()
+                .filter(viewer -> viewer.received.getChunkDeltasCount() > 0)
+                .count();
+        List<Long> servedCountsAtTasks = new ArrayList<>(List.of(0L));
+        Runnable task = () -> servedCountsAtTasks.add(servedCount.getAsLong());
+        viewers.forEach(viewer ->
+                viewer.messageListener = () -> fixture.gatewayLoops.getFirst().execute(task));
+
+        fixture.log.setBlock(SPAWN, 7);
+        fixture.runMillis(100);
+
+        assertThat(servedCountsAtTasks).endsWith((long) viewers.size());
+        assertThat(IntStream.range(1, servedCountsAtTasks.size())
+                        .mapToLong(index -> servedCountsAtTasks.get(index) - servedCountsAtTasks.get(index - 1))
+                        .max())
+                .hasValue(48);
     }
 
     @Test

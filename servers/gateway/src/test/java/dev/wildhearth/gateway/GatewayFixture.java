@@ -36,6 +36,7 @@ final class GatewayFixture {
     final List<FakeWorker> workers = new ArrayList<>();
     final FakePlacement placement;
     final List<Gateway> gateways = new ArrayList<>();
+    final List<EventLoop> gatewayLoops = new ArrayList<>();
     final List<FakeViewSource> viewSources = new ArrayList<>();
     private long lastClientId;
 
@@ -65,6 +66,7 @@ final class GatewayFixture {
                 viewSources.add(new FakeViewSource(context.loop(), log, world, listener));
                 return viewSources.getLast();
             };
+            gatewayLoops.add(context.loop());
             gateways.add(new Gateway(
                     context, createSettings(configOverrides), world, placement, sourceFactory, this::verifyToken));
         }

@@ -52,6 +52,9 @@ final class TestClient {
     boolean answersKeepaliveRequests;
     String sourceAddress = "";
 
+    /** Runs on the gateway's event loop, after each message. */
+    Runnable messageListener = () -> {};
+
     /** Every message of all connections, in order. */
     final List<ServerFrame> messages = new ArrayList<>();
 
@@ -81,6 +84,7 @@ final class TestClient {
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
+                messageListener.run();
             }
 
             @Override
