@@ -121,8 +121,10 @@ final class ActivePlayer implements DeferredFrames.Handler {
                 onRefused);
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDistantFlush);
-        presence.startAppearance(
-                login.player()::getPublicState, sender.getFeatures().contains(Feature.APPEARANCE));
+        login.player().setPublicStateListener(presence::setPublicState);
+        if (sender.getFeatures().contains(Feature.APPEARANCE)) {
+            presence.showAppearances();
+        }
         queries = new QueryWindow(services.queries(), sender, limits);
         recipient = new MessageService.Recipient(actor, login.position(), this::trySendMessage);
         if (sender.getFeatures().contains(Feature.MESSAGES)) {
@@ -168,6 +170,21 @@ final class ActivePlayer implements DeferredFrames.Handler {
 
     void setVisible(boolean isVisible) {
         services.presence().setVisible(presence, isVisible);
+    }
+
+    /**
+     * Loads what a move and an edit use into the processor's cache. These reads overlap, whereas the handlers would wait
+     * for one object after another. The result is meaningless.
+     */
+    long prefetchState() {
+        Actor actor = movement.getActor();
+        return edits.prefetchState()
+                + actor.position().x()
+                + actor.permissions().size()
+                + deferredFrames.prefetchQueue()
+                + positionSaver.prefetchPosition()
+                + presence.getPlayerId()
+                + (viewer == null ? 0 : viewer.prefetchCenter());
     }
 
     void handleFrame(FrameParser.ParsedFrame parsedFrame) throws RefusalException {

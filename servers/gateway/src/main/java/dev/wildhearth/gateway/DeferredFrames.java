@@ -58,6 +58,11 @@ final class DeferredFrames {
         }
     }
 
+    /** Loads the queue into the processor's cache. The result is meaningless. */
+    int prefetchQueue() {
+        return arrivals.size();
+    }
+
     /** Discards the waiting frames, as if the connection had lost them. */
     void close() {
         arrivals.clear();

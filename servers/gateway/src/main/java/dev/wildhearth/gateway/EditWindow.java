@@ -110,6 +110,17 @@ final class EditWindow {
         return lastCompleted;
     }
 
+    /** Loads what each edit uses into the processor's cache. The result is meaningless. */
+    long prefetchState() {
+        return credits.getWindowSize()
+                + (long) ordinaryEdits.getCapacity()
+                + requests.prefetchQueues()
+                + (retriedEdits.isEmpty() ? 0 : 1)
+                + (effects.hasView() ? 0 : 1)
+                + (limits == null ? 0 : limits.prefetchBuckets())
+                + sender.getReplyPosition();
+    }
+
     boolean hasEditsInProgress() {
         return lastAdmitted > lastCompleted;
     }
@@ -326,6 +337,16 @@ final class EditWindow {
             if (credits.isRefusing() != wasRefusing) {
                 publishCredits();
             }
+        }
+
+        @Override
+        protected long prefetchReply(PlayerReply reply, int pass) {
+            if (!(reply instanceof PlayerReply.Completed completed)) {
+                return 0;
+            }
+            return pass == 0
+                    ? prefetchState() + outcomes.length + services.views().prefetchEntries(completed.deltas())
+                    : services.views().prefetchLogs(completed.deltas());
         }
 
         @Override

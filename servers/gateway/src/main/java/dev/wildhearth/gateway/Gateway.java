@@ -27,9 +27,9 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -59,7 +59,7 @@ public final class Gateway implements Server {
     private final GatewayServices services;
     private final PlacementView placement;
     private final StoreIsolationDetector storeIsolation;
-    private final Set<PlayerSession> sessions = new LinkedHashSet<>();
+    private final Set<PlayerSession> sessions = new ObjectLinkedOpenHashSet<>();
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private boolean isStopping;
 

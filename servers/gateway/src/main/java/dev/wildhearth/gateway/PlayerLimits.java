@@ -117,6 +117,11 @@ final class PlayerLimits {
         edits.consume(editCount);
     }
 
+    /** Loads the buckets that each edit uses into the processor's cache. The result is meaningless. */
+    long prefetchBuckets() {
+        return (long) (edits.getCapacity() + requests.getCapacity());
+    }
+
     TokenBucket getQueryBucket() {
         return queries;
     }

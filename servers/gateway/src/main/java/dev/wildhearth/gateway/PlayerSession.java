@@ -59,6 +59,10 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
     /** Time for which output has waited and the network has taken none of it. */
     private long stalledOutputMillis;
 
+    /** Keeps the compiler from removing the reads that only load the processor's cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     PlayerSession(GatewayServices services, PlayerConnection connection, Consumer<PlayerSession> onFinished) {
         this.services = services;
         this.connection = connection;
@@ -78,6 +82,7 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
                 handleEarlyFrame(message);
             } else {
                 elapsedMillis = 0;
+                prefetchSum += player.prefetchState();
                 checkUnreadReplies();
                 FrameParser.ParsedFrame frame = FrameParser.parseFrame(message, false);
                 player.handleFrame(frame);

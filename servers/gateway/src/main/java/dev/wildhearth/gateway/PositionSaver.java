@@ -59,6 +59,11 @@ final class PositionSaver {
         }
     }
 
+    /** Loads the saved position into the processor's cache. The result is meaningless. */
+    int prefetchPosition() {
+        return savedPosition.x();
+    }
+
     /** Notes that an edit will save {@code position}. */
     void recordEdit(BlockPosition position) {
         savedPosition = position;

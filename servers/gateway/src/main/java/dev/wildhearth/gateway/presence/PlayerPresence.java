@@ -6,41 +6,52 @@ import dev.wildhearth.protocol.Appearance;
 import dev.wildhearth.protocol.Pose;
 import dev.wildhearth.world.BlockPosition;
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connected player's location, and that player's view of others. */
 public final class PlayerPresence {
+    private final PresenceSchedule schedule;
+    private final int slot;
     private final @Nullable NearbyPlayerView view;
     private final Runnable flushRequester;
     private final long playerId;
     private final long epoch;
     private long packedPosition;
     private Pose pose = Pose.getDefaultInstance();
-    private Supplier<byte[]> publicStateSource = () -> PlayerLocation.NO_APPEARANCE;
     private byte[] publicState = {};
     private byte[] appearance = PlayerLocation.NO_APPEARANCE;
-    private boolean hasMoved = true;
     private boolean isVisible = true;
-    private boolean isUpdateDue;
 
-    PlayerPresence(PlayerLocation location, @Nullable NearbyPlayerView view, Runnable flushRequester) {
+    /** Afterwards {@code slot} may belong to another player. */
+    private boolean isClosed;
+
+    PlayerPresence(
+            PresenceSchedule schedule,
+            PlayerLocation location,
+            @Nullable NearbyPlayerView view,
+            Runnable flushRequester) {
+        this.schedule = schedule;
         playerId = location.playerId();
         epoch = location.epoch();
         packedPosition = PackedPosition.packPosition(location.position());
         this.view = view;
         this.flushRequester = flushRequester;
+        slot = schedule.addPlayer(this);
+        markMoved();
+    }
+
+    public long getPlayerId() {
+        return playerId;
     }
 
     public void setPosition(BlockPosition position) {
         packedPosition = PackedPosition.packPosition(position);
-        hasMoved = true;
+        markMoved();
     }
 
-    /** {@code showsOthers} is whether this client receives the appearance of nearby players. */
-    public void startAppearance(Supplier<byte[]> newPublicStateSource, boolean showsOthers) {
-        publicStateSource = newPublicStateSource;
-        if (view != null && showsOthers) {
+    /** Makes this client receive the appearance of nearby players. */
+    public void showAppearances() {
+        if (view != null) {
             view.showAppearances();
         }
     }
@@ -48,6 +59,13 @@ public final class PlayerPresence {
     public void setPose(Pose newPose) {
         pose = newPose;
         encodeAppearance();
+    }
+
+    public void setPublicState(byte[] newPublicState) {
+        if (!Arrays.equals(newPublicState, publicState)) {
+            publicState = newPublicState;
+            encodeAppearance();
+        }
     }
 
     public void setViewRadius(int radiusChunks) {
@@ -58,61 +76,59 @@ public final class PlayerPresence {
 
     /** Appends the changes of nearby players, if an update is due. */
     public void writeUpdate(FrameBuilder frame) {
-        if (isUpdateDue && view != null) {
-            isUpdateDue = false;
+        if (view != null && isUpdateDue()) {
+            schedule.finishUpdate(slot);
             view.writeUpdate(frame, playerId, packedPosition);
         }
     }
 
     /** Loads what {@link #writeUpdate} reads into the processor's cache. The result is meaningless. */
     public long prefetchView() {
-        return isUpdateDue && view != null ? view.prefetchRows() : 0;
-    }
-
-    long getPlayerId() {
-        return playerId;
+        return view != null && isUpdateDue() ? view.prefetchRows() : 0;
     }
 
     /** Returns whether that changes the visibility. */
     boolean setVisible(boolean isVisible) {
         boolean isChanged = this.isVisible != isVisible;
         this.isVisible = isVisible;
-        hasMoved |= isChanged;
+        if (isChanged) {
+            markMoved();
+        }
         return isChanged;
     }
 
-    /** Returns the location of a visible player if it has changed since the last call. */
+    /** Returns null if the player is hidden. */
     @Nullable
-    PlayerLocation pollMove() {
-        byte[] currentState = publicStateSource.get();
-        boolean hasNewState = !Arrays.equals(currentState, publicState);
-        // Even an equal array is kept, because the next comparison of identical arrays reads neither.
-        publicState = currentState;
-        if (hasNewState) {
-            encodeAppearance();
-        }
-        boolean isChanged = hasMoved && isVisible;
-        hasMoved = false;
-        return isChanged
+    PlayerLocation findLocation() {
+        return isVisible
                 ? new PlayerLocation(playerId, epoch, PackedPosition.unpackPosition(packedPosition), appearance)
                 : null;
     }
 
-    /**
-     * Makes an update due in every second round. It then has one round in which to share the socket write of a reply or
-     * delta, and only afterwards gets a flush of its own.
-     */
-    void startRound(long roundNumber) {
-        if (((roundNumber + getPlayerId()) & 1) == 0) {
-            isUpdateDue = view != null;
-        } else if (isUpdateDue) {
+    /** Gives an update that is due a flush of its own. */
+    void requestUpdate() {
+        if (view != null && isUpdateDue()) {
             flushRequester.run();
         }
     }
 
     void close() {
+        if (!isClosed) {
+            isClosed = true;
+            schedule.removePlayer(slot);
+        }
         if (view != null) {
             view.close();
+        }
+    }
+
+    private boolean isUpdateDue() {
+        return !isClosed && schedule.isUpdateDue(slot);
+    }
+
+    private void markMoved() {
+        if (!isClosed) {
+            schedule.markMoved(slot);
         }
     }
 
@@ -122,6 +138,6 @@ public final class PlayerPresence {
                 .setPublicState(ByteString.copyFrom(publicState))
                 .build()
                 .toByteArray();
-        hasMoved = true;
+        markMoved();
     }
 }

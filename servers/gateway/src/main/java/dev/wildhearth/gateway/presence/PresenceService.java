@@ -20,6 +20,7 @@ public final class PresenceService {
     /** This gateway's players, and other gateways' players in subscribed areas. */
     private final LocationIndex visiblePlayers = new LocationIndex();
 
+    private final PresenceSchedule schedule = new PresenceSchedule();
     private final LocationPublisher publisher;
     private final LocationSubscriber subscriber;
     private final Long2ObjectMap<PlayerPresence> playersById = new Long2ObjectOpenHashMap<>();
@@ -27,7 +28,6 @@ public final class PresenceService {
     /** Players who left or were hidden in this round. */
     private final LongSet departedPlayerIds = new LongOpenHashSet();
 
-    private long roundNumber;
     private boolean isRoundRunning;
 
     public PresenceService(NodeContext context, PresenceSettings settings) {
@@ -49,8 +49,8 @@ public final class PresenceService {
                 ? new NearbyPlayerView(
                         visiblePlayers, subscriber, viewRadiusChunks.getAsInt(), settings.maxNearbyPlayers())
                 : null;
-        var player =
-                new PlayerPresence(new PlayerLocation(actor.playerId(), epoch, actor.position()), view, flushRequester);
+        var player = new PlayerPresence(
+                schedule, new PlayerLocation(actor.playerId(), epoch, actor.position()), view, flushRequester);
         playersById.put(actor.playerId(), player);
         departedPlayerIds.remove(actor.playerId());
         return player;
@@ -75,28 +75,27 @@ public final class PresenceService {
             return;
         }
         isRoundRunning = true;
-        roundNumber++;
         for (long playerId : departedPlayerIds.toLongArray()) {
             visiblePlayers.removePlayer(playerId, nodeId);
             publisher.publishLocation(playerId, null);
         }
         departedPlayerIds.clear();
-        Batches.scanItems(loop, playersById.values(), this::updatePlayer, this::finishRound);
+        Batches.scanItems(loop, schedule.takeMovedPlayers(), this::publishMove, this::finishRound);
     }
 
-    /** If {@code player} has left during this round, the next one removes its location again. */
-    private void updatePlayer(PlayerPresence player) {
-        PlayerLocation location = player.pollMove();
-        if (location != null) {
+    /** Skips a player who has left or has logged in again. */
+    private void publishMove(PlayerPresence player) {
+        PlayerLocation location = player.findLocation();
+        if (location != null && player.equals(playersById.get(player.getPlayerId()))) {
             visiblePlayers.putLocation(location, nodeId);
             publisher.publishLocation(location.playerId(), location);
         }
-        player.startRound(roundNumber);
     }
 
     private void finishRound() {
         isRoundRunning = false;
         publisher.flushBatches();
         subscriber.flushInterest();
+        Batches.scanItems(loop, schedule.startRound(), PlayerPresence::requestUpdate, () -> {});
     }
 }

@@ -9,9 +9,9 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.BlockPosition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,7 +81,9 @@ public final class PlayerMover {
     private final Metrics.Counter redirectCounter;
     private final Metrics.Counter shedCounter;
     private final Metrics.Gauge misplacedGauge;
-    private final Map<MovablePlayer, Progress> players = new LinkedHashMap<>();
+
+    /** Unlike a {@code LinkedHashMap}, it lists its keys without a cache miss for each. */
+    private final Map<MovablePlayer, Progress> players = new Object2ObjectLinkedOpenHashMap<>();
     /** The number of players when shedding began, or 0. */
     private int sheddingStartCount;
 

@@ -10,6 +10,8 @@ public abstract class PendingRequest {
     /** The low bits of a request id count transmissions, and the others identify the request. */
     static final int TRANSMISSION_BITS = 8;
 
+    static final int PREFETCH_PASS_COUNT = 2;
+
     ResourceId anchorChunk;
     boolean isRedirected;
     boolean wasUnanswered;
@@ -40,6 +42,14 @@ public abstract class PendingRequest {
 
     /** Creates one transmission, which is routed by {@code routingChunk}. */
     protected abstract PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected);
+
+    /**
+     * Loads what {@link #onFinalReply} uses into the processor's cache, so that the cache misses of a batch of replies
+     * overlap. Pass 1 follows the references that pass 0 has loaded. It changes nothing, and its result is meaningless.
+     */
+    protected long prefetchReply(PlayerReply reply, int pass) {
+        return 0;
+    }
 
     /** Receives the first reply that is neither a retry nor a redirect. */
     protected abstract void onFinalReply(PlayerReply reply);

@@ -48,6 +48,9 @@ public final class RequestQueue {
     /** A second limit on {@code sent}, which overload lowers. */
     private int creditCount = Integer.MAX_VALUE;
 
+    /** The index among the router's queues that have requests, or -1. Owned by the router. */
+    int busyIndex = -1;
+
     RequestQueue(RequestRouter router) {
         this.router = router;
     }
@@ -55,12 +58,18 @@ public final class RequestQueue {
     public void addRequest(PendingRequest request) {
         request.queue = this;
         router.registerRequest(request);
+        router.markBusy(this);
         unsent.addLast(request);
         sendRequests();
     }
 
     public int getSentCount() {
         return sent.size();
+    }
+
+    /** Loads what {@link #addRequest} uses into the processor's cache. The result is meaningless. */
+    public int prefetchQueues() {
+        return sent.size() + unsent.size();
     }
 
     /** Returns the queueing delay of the worker that had the latest requests. */
@@ -80,7 +89,7 @@ public final class RequestQueue {
         unsent.forEach(router::unregisterRequest);
         sent.clear();
         unsent.clear();
-        router.removeQueue(this);
+        router.markIdle(this);
     }
 
     void handleReply(PendingRequest request, PlayerReply reply) {
@@ -176,7 +185,11 @@ public final class RequestQueue {
         while (true) {
             ArrayDeque<PendingRequest> requests = sent.isEmpty() ? unsent : sent;
             PendingRequest first = requests.peekFirst();
-            if (first == null || first.finalReply == null) {
+            if (first == null) {
+                router.markIdle(this);
+                return;
+            }
+            if (first.finalReply == null) {
                 return;
             }
             requests.removeFirst();

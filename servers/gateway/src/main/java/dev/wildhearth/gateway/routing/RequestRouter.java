@@ -21,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,11 +55,19 @@ public final class RequestRouter {
     private final Pacer flushPacer;
     private final Map<NodeId, WorkerLink> links = new LinkedHashMap<>();
     private final List<WorkerLink> unflushedLinks = new ArrayList<>();
-    private final Set<RequestQueue> queues = new LinkedHashSet<>();
+
+    /** The queues that have requests. Each is at its {@code busyIndex}. */
+    private final List<RequestQueue> busyQueues = new ArrayList<>();
+
     private final Long2ObjectMap<PendingRequest> requestsByKey = new Long2ObjectOpenHashMap<>(4096);
     private final Metrics.Counter resendCounter;
     private final IsolationDetector isolation;
     private final OutageDetector outage = new OutageDetector();
+
+    /** Keeps the compiler from removing the reads that only load the processor's cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     private long lastRequestKey;
 
     private boolean hasSuspendedWorker;
@@ -88,9 +95,7 @@ public final class RequestRouter {
     }
 
     public RequestQueue createQueue() {
-        var queue = new RequestQueue(this);
-        queues.add(queue);
-        return queue;
+        return new RequestQueue(this);
     }
 
     public ActiveContent getContent() {
@@ -150,8 +155,21 @@ public final class RequestRouter {
                                 .isPresent());
     }
 
-    void removeQueue(RequestQueue queue) {
-        queues.remove(queue);
+    void markBusy(RequestQueue queue) {
+        if (queue.busyIndex < 0) {
+            queue.busyIndex = busyQueues.size();
+            busyQueues.add(queue);
+        }
+    }
+
+    void markIdle(RequestQueue queue) {
+        if (queue.busyIndex >= 0) {
+            RequestQueue last = busyQueues.getLast();
+            busyQueues.set(queue.busyIndex, last);
+            busyQueues.removeLast();
+            last.busyIndex = queue.busyIndex;
+            queue.busyIndex = -1;
+        }
     }
 
     void registerRequest(PendingRequest request) {
@@ -165,7 +183,7 @@ public final class RequestRouter {
 
     /** Returns whether the request of {@code transmission} is pending, and has been requeued since. */
     boolean isSuperseded(PlayerRequest transmission) {
-        PendingRequest request = requestsByKey.get(transmission.requestId() >>> PendingRequest.TRANSMISSION_BITS);
+        PendingRequest request = findRequest(transmission.requestId());
         return request != null && request.currentRequestId != transmission.requestId();
     }
 
@@ -199,9 +217,23 @@ public final class RequestRouter {
         flushPacer.requestRun();
     }
 
+    /** See {@link PendingRequest#prefetchReply}. */
+    void prefetchReplies(List<PlayerReply> replies) {
+        for (int pass = 0; pass < PendingRequest.PREFETCH_PASS_COUNT; pass++) {
+            for (PlayerReply reply : replies) {
+                PendingRequest request = findRequest(reply.requestId());
+                prefetchSum += request == null ? 0 : request.prefetchReply(reply, pass);
+            }
+        }
+    }
+
+    private @Nullable PendingRequest findRequest(long requestId) {
+        return requestsByKey.get(requestId >>> PendingRequest.TRANSMISSION_BITS);
+    }
+
     void handleReply(PlayerReply reply) {
         outage.recordReply(reply);
-        PendingRequest request = requestsByKey.get(reply.requestId() >>> PendingRequest.TRANSMISSION_BITS);
+        PendingRequest request = findRequest(reply.requestId());
         if (request != null) {
             requireNonNull(request.queue).handleReply(request, reply);
         }
@@ -210,7 +242,7 @@ public final class RequestRouter {
     /** Disconnects {@code link}, and resends the requests that it has not answered. */
     void resetLink(WorkerLink link) {
         link.disconnect();
-        queues.forEach(queue -> queue.onLinkFailed(link));
+        busyQueues.forEach(queue -> queue.onLinkFailed(link));
     }
 
     private Optional<NodeId> findOwner(ResourceId chunkId) {
@@ -251,7 +283,7 @@ public final class RequestRouter {
         placement.getLiveWorkers().stream()
                 .filter(workerId -> !links.containsKey(workerId))
                 .forEach(workerId -> getLink(workerId).sendPing());
-        queues.forEach(RequestQueue::onPlacementChanged);
+        busyQueues.forEach(RequestQueue::onPlacementChanged);
     }
 
     /**
@@ -278,7 +310,7 @@ public final class RequestRouter {
         isolation.checkSilence(!requestsByKey.isEmpty() || hasPingedSinceCheck);
         hasPingedSinceCheck = false;
         outage.checkProgress(!requestsByKey.isEmpty());
-        queues.forEach(RequestQueue::checkProgress);
+        busyQueues.forEach(RequestQueue::checkProgress);
         links.values().forEach(WorkerLink::checkProgress);
         List<WorkerLink> failingLinks = links.values().stream()
                 .filter(link -> link.stalledCheckCount >= STALL_TIMEOUT_CHECKS / 2 || link.suspendedCheckCount > 0)

@@ -21,6 +21,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private static final int PING_DELAY_CHECKS = 4;
     private static final int RECENT_CHECKS = 8;
 
+    /** The state that this many replies change fits the second-level cache. */
+    private static final int PREFETCHED_REPLY_COUNT = 32;
+
     /** Consecutive checks in which requests were waiting and the worker neither completed one nor answered a ping. */
     int stalledCheckCount;
 
@@ -231,7 +234,12 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         recordReplies(message.replies().size());
-        for (PlayerReply reply : message.replies()) {
+        for (int index = 0; index < message.replies().size(); index++) {
+            if (index % PREFETCHED_REPLY_COUNT == 0) {
+                router.prefetchReplies(message.replies()
+                        .subList(index, Math.min(message.replies().size(), index + PREFETCHED_REPLY_COUNT)));
+            }
+            PlayerReply reply = message.replies().get(index);
             hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry
                     || reply instanceof PlayerReply.Redirect
                     || reply instanceof PlayerReply.InquiryResult);

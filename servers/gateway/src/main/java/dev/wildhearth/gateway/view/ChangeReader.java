@@ -47,6 +47,10 @@ final class ChangeReader<T> {
         centerZ = chunkZ;
     }
 
+    boolean isCenteredOn(int chunkX, int chunkZ) {
+        return centerX == chunkX && centerZ == chunkZ;
+    }
+
     /** Starts at the end of {@code log}. Callers write a snapshot in the same step, so no change can overtake it. */
     void subscribe(ChangeLog<T> log) {
         log.addReader(this);

@@ -72,6 +72,11 @@ final class ChunkCache {
         return entry;
     }
 
+    @Nullable
+    ChunkEntry findEntry(ResourceId chunkId) {
+        return entries.get(chunkId.value());
+    }
+
     void releaseEntry(ChunkEntry entry) {
         if (--entry.referenceCount > 0) {
             return;

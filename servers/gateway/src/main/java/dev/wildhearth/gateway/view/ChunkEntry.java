@@ -97,6 +97,11 @@ final class ChunkEntry {
         return plainLog;
     }
 
+    /** Loads what a delta changes into the processor's cache. The result is meaningless. */
+    long prefetchLog() {
+        return packedLog.prefetchArrays() + (contents == null ? 0 : contents.estimateHeapBytes());
+    }
+
     ChangeLog<BlockPosition> getContainerLog(BlockPosition container) {
         if (containerLogs == null) {
             containerLogs = new Int2ObjectOpenHashMap<>(2);

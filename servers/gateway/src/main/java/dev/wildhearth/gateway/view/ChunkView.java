@@ -156,7 +156,7 @@ final class ChunkView {
     }
 
     boolean isCenteredOn(ResourceId chunkId) {
-        return view.centerX() == chunkId.getChunkX() && view.centerZ() == chunkId.getChunkZ();
+        return reader.isCenteredOn(chunkId.getChunkX(), chunkId.getChunkZ());
     }
 
     int getMissingCount() {

@@ -11,6 +11,7 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A subscribed player record, shared by that player's connections to this gateway. */
@@ -31,7 +32,7 @@ public final class PlayerEntry {
     private final FrameBuilder encoder;
     private @Nullable PlayerRecord playerRecord;
     private long position;
-    private byte[] publicState = {};
+    private Consumer<byte[]> publicStateListener = _ -> {};
 
     /** Every reader has been told which edits up to this one were not saved. */
     private long publishedNumber;
@@ -52,9 +53,22 @@ public final class PlayerEntry {
         return position;
     }
 
-    /** Returns what rules have set for nearby players to see. The caller must not modify it. */
-    public byte[] getPublicState() {
-        return publicState;
+    /**
+     * Passes what rules have set for nearby players to see to {@code listener}, now and after each change. It replaces
+     * the listener of any earlier connection, and must not modify its argument.
+     */
+    public void setPublicStateListener(Consumer<byte[]> listener) {
+        publicStateListener = listener;
+        listener.accept(requireNonNull(playerRecord).getCustomValue(PlayerRecord.PUBLIC_STATE_KEY));
+    }
+
+    /** Loads what a delta changes into the processor's cache. The result is meaningless. */
+    long prefetchLog() {
+        return log.prefetchArrays()
+                + (playerRecord == null
+                        ? 0
+                        : playerRecord.getEpoch()
+                                + playerRecord.getInventory().getSpec().slotCount());
     }
 
     void applySnapshot(PlayerRecord snapshot, long logPosition) {
@@ -62,7 +76,7 @@ public final class PlayerEntry {
             log.invalidate();
         }
         playerRecord = snapshot;
-        publicState = snapshot.getCustomValue(PlayerRecord.PUBLIC_STATE_KEY);
+        publicStateListener.accept(snapshot.getCustomValue(PlayerRecord.PUBLIC_STATE_KEY));
         position = logPosition;
         listeners.forEach(Runnable::run);
     }
@@ -73,7 +87,7 @@ public final class PlayerEntry {
         player.apply(delta);
         for (Mutation mutation : delta.mutations()) {
             if (mutation instanceof Mutation.SetCustomData data && data.key().equals(PlayerRecord.PUBLIC_STATE_KEY)) {
-                publicState = data.value();
+                publicStateListener.accept(data.value());
             }
         }
         position = logPosition;

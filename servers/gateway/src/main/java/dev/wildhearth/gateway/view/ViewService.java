@@ -86,6 +86,39 @@ public final class ViewService {
         commitClock.recordReply(position, nowNanos);
     }
 
+    /** Loads the subscriptions and entries of {@code deltas} into the processor's cache. The result is meaningless. */
+    public long prefetchEntries(List<CommittedDelta> deltas) {
+        long sum = 0;
+        for (CommittedDelta committed : deltas) {
+            ResourceId id = committed.delta().resourceId();
+            sum += source.getWatermark(id);
+            if (id.isChunk()) {
+                ChunkEntry entry = chunkCache.findEntry(id);
+                sum += entry == null ? 0 : entry.getVersion();
+            } else {
+                PlayerEntry entry = playersById.get(id.getPlayerId());
+                sum += entry == null ? 0 : entry.getPosition();
+            }
+        }
+        return sum;
+    }
+
+    /** Continues the chains of references that {@link #prefetchEntries} has loaded. */
+    public long prefetchLogs(List<CommittedDelta> deltas) {
+        long sum = 0;
+        for (CommittedDelta committed : deltas) {
+            ResourceId id = committed.delta().resourceId();
+            if (id.isChunk()) {
+                ChunkEntry entry = chunkCache.findEntry(id);
+                sum += entry == null ? 0 : entry.prefetchLog();
+            } else {
+                PlayerEntry entry = playersById.get(id.getPlayerId());
+                sum += entry == null ? 0 : entry.prefetchLog();
+            }
+        }
+        return sum;
+    }
+
     /** Starts reporting the effects of {@code player}'s edits, until the {@link Viewer} that gets the result is closed. */
     public EffectReporter startEffectReports(PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
         player.effectReporter = new EffectReporter(sequencer, player, earlyEffectSink);

@@ -132,9 +132,11 @@ public final class Viewer {
     /** Records a move, which the next flush applies to the view. Returns whether the player is in another chunk. */
     public boolean moveActor(Actor movedActor) {
         actor = movedActor;
-        containers.checkReach(actor);
-        if (containers.hasPendingContainers()) {
-            flushRequester.requestDelayedFlush();
+        if (hasOpenContainers) {
+            containers.checkReach(actor);
+            if (containers.hasPendingContainers()) {
+                flushRequester.requestDelayedFlush();
+            }
         }
         boolean isInOtherChunk = !chunks.isCenteredOn(actor.position().getChunkId());
         needsChunks |= isInOtherChunk;
@@ -173,6 +175,11 @@ public final class Viewer {
                 + (statuses.isReportDue(false, true) ? 1 : 0)
                 + (playerReader.hasUnsentChanges() ? 1 : 0)
                 + chunks.getReader().prefetchArrays();
+    }
+
+    /** Like {@link #prefetchViews}, for what {@link #moveActor} reads. */
+    public int prefetchCenter() {
+        return chunks.getReader().prefetchArrays();
     }
 
     /** Like {@link #prefetchViews}, for the unsent changes of chunks. */
