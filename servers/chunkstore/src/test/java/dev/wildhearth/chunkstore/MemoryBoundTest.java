@@ -6,7 +6,6 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.runtime.Server;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -61,7 +60,6 @@ class MemoryBoundTest {
 
     /** The disk completes 20 writes per second. That suffices for the feed, whose flushes combine records. */
     @Test
-    @KnownBug(id = "hang-23", failure = "state of the replaying store")
     void replayOvertakesContinuousLargeEdits() {
         store.node.getDisk().setSyncDelay(Duration.ofMillis(50));
         store.restartOn(interceptCalls(

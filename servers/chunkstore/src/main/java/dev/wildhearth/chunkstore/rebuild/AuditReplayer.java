@@ -41,6 +41,9 @@ final class AuditReplayer implements PartitionTable.Listener {
     /** All replays together keep a quarter of the cache's size unwritten. */
     private static final int CACHE_BYTES_PER_UNWRITTEN_BYTE = 4 * MAX_ACTIVE_REPLAYS;
 
+    /** One replay at a time may instead keep the resources of one record, whatever their size, and an eighth of the cache's size. */
+    private static final int CACHE_BYTES_PER_EXCLUSIVE_BYTE = 8;
+
     private final StoreContext context;
     private final FeedFollower follower;
     private final PeerClient client;
@@ -53,7 +56,7 @@ final class AuditReplayer implements PartitionTable.Listener {
     /** In the order of the next attempts, so that a partition without a source blocks no other. */
     private final ArrayDeque<Partition> waitingPartitions = new ArrayDeque<>();
 
-    /** The replays whose next record may exceed their share of the memory. Only the first element runs. */
+    /** The replays whose next record may exceed their share of the memory. Only the first runs, until its next write. */
     private final ArrayDeque<Runnable> exclusiveSteps = new ArrayDeque<>();
 
     AuditReplayer(StoreContext context, FeedFollower follower, PeerClient client, Consumer<Partition> partitionOpener) {
@@ -153,6 +156,9 @@ final class AuditReplayer implements PartitionTable.Listener {
 
         private boolean hasFoundBrokenTrail;
 
+        /** Whether this replay is the first of {@link #exclusiveSteps}. */
+        private boolean isExclusive;
+
         Replay(Partition partition, RowReplay rowReplay) {
             this.partition = partition;
             this.rowReplay = rowReplay;
@@ -163,6 +169,7 @@ final class AuditReplayer implements PartitionTable.Listener {
 
         void requestPage() {
             if (releaseIfClosed(partition)) {
+                releaseExclusiveMemory();
                 return;
             }
             if (sources.isEmpty()) {
@@ -180,17 +187,15 @@ final class AuditReplayer implements PartitionTable.Listener {
         }
 
         /** Applies as much of {@code page} as fits the memory, and writes the result if that is due. */
-        private void startStep(PeerProtocol.Records page, boolean isExclusive) {
+        private void startStep(PeerProtocol.Records page, boolean forcesFirstRecord) {
+            long maxHeapBytes = context.settings().cacheBytes()
+                    / (isExclusive ? CACHE_BYTES_PER_EXCLUSIVE_BYTE : CACHE_BYTES_PER_UNWRITTEN_BYTE);
             context.storage()
                     .submitRead(
                             executor,
-                            rows -> applyPage(rows, page, isExclusive),
-                            result -> result.ifPresent(present -> writeResult(present, () -> {
-                                if (isExclusive) {
-                                    finishExclusiveStep();
-                                }
-                                finishPage(page, present);
-                            })));
+                            rows -> applyPage(rows, page, maxHeapBytes, forcesFirstRecord),
+                            result ->
+                                    result.ifPresent(present -> writeResult(present, () -> finishPage(page, present))));
         }
 
         private void writeResult(PageResult result, Runnable onDone) {
@@ -204,7 +209,8 @@ final class AuditReplayer implements PartitionTable.Listener {
         }
 
         /** Runs on {@link #executor}. */
-        private PageResult applyPage(RowReader rows, PeerProtocol.Records page, boolean isExclusive)
+        private PageResult applyPage(
+                RowReader rows, PeerProtocol.Records page, long maxHeapBytes, boolean forcesFirstRecord)
                 throws IOException {
             List<RowReplay.DecodedRecord> records;
             try {
@@ -214,9 +220,8 @@ final class AuditReplayer implements PartitionTable.Listener {
             } catch (RuntimeException e) {
                 return new PageResult.MalformedPage(e);
             }
-            long maxHeapBytes = context.settings().cacheBytes() / CACHE_BYTES_PER_UNWRITTEN_BYTE;
             try {
-                rowReplay.applyRecords(rows, records, page.endPosition(), maxHeapBytes, isExclusive);
+                rowReplay.applyRecords(rows, records, page.endPosition(), maxHeapBytes, forcesFirstRecord);
             } catch (RuntimeException e) {
                 return new PageResult.MalformedRow(e);
             }
@@ -226,12 +231,20 @@ final class AuditReplayer implements PartitionTable.Listener {
         }
 
         private void finishPage(PeerProtocol.Records page, PageResult result) {
-            if (releaseIfClosed(partition)) {
+            boolean isClosed = releaseIfClosed(partition);
+            if (isClosed || (result instanceof PageResult.Applied(List<RowChange> changes) && !changes.isEmpty())) {
+                releaseExclusiveMemory();
+            }
+            if (isClosed) {
                 return;
             }
             switch (result) {
                 case PageResult.Applied _
-                when rowReplay.getPosition() < page.endPosition() -> submitExclusiveStep(() -> startStep(page, true));
+                when rowReplay.getPosition() < page.endPosition() ->
+                    submitExclusiveStep(() -> {
+                        isExclusive = true;
+                        startStep(page, true);
+                    });
                 case PageResult.Applied _ -> {
                     replayedRecords.add(page.records().size());
                     if (page.isLast()) {
@@ -273,7 +286,15 @@ final class AuditReplayer implements PartitionTable.Listener {
             });
         }
 
+        private void releaseExclusiveMemory() {
+            if (isExclusive) {
+                isExclusive = false;
+                finishExclusiveStep();
+            }
+        }
+
         private void abandonAttempt() {
+            releaseExclusiveMemory();
             activePartitions.remove(partition);
             if (hasFoundBrokenTrail && partition.isAssigned) {
                 LOGGER.info(

@@ -64,6 +64,9 @@ final class RowReplay {
     private final long startPosition;
     private long loadedBytes;
 
+    /** The part of {@link #loadedBytes} that a forced record has needed. */
+    private long forcedBytes;
+
     RowReplay(Partition partition) {
         this.partition = partition;
         startPosition = partition.getPosition();
@@ -73,8 +76,11 @@ final class RowReplay {
         return partition.getPosition();
     }
 
+    /** Omits the resources of a forced record. */
     long estimateHeapBytes() {
-        return loadedBytes + Checkpointer.DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.getUnflushedBytes();
+        return loadedBytes
+                - forcedBytes
+                + Checkpointer.DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.getUnflushedBytes();
     }
 
     /**
@@ -95,6 +101,9 @@ final class RowReplay {
             }
             if (!tryLoadResources(rows, record, limitBytes)) {
                 return;
+            }
+            if (limitBytes > maxHeapBytes && forcedBytes == 0) {
+                forcedBytes = loadedBytes;
             }
             limitBytes = maxHeapBytes;
             for (DeltaOutline delta : record.deltas()) {
@@ -125,6 +134,7 @@ final class RowReplay {
         entries.clear();
         conflictChanges.clear();
         loadedBytes = 0;
+        forcedBytes = 0;
         return changes;
     }
 
