@@ -5,6 +5,7 @@ import dev.wildhearth.chunkstore.cache.Checkpointer;
 import dev.wildhearth.chunkstore.cache.ResourceCache;
 import dev.wildhearth.chunkstore.cache.ResourceLoader;
 import dev.wildhearth.chunkstore.cache.SnapshotRegistry;
+import dev.wildhearth.chunkstore.cache.TerrainChecksums;
 import dev.wildhearth.chunkstore.comparison.FormerHolderTable;
 import dev.wildhearth.chunkstore.feed.FeedFollower;
 import dev.wildhearth.chunkstore.feed.GenerationScheduler;
@@ -50,6 +51,9 @@ public final class ChunkStoreServer implements Server {
     private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(10);
     private static final Duration FINAL_FLUSH_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A cache of 700 MiB gets checksums for 950,000 chunks. */
+    private static final int CACHE_BYTES_PER_CHECKSUM_BYTE = 32;
+
     private final StoreContext context;
     private final ResourceCache cache;
     private final ResourceLoader loader;
@@ -85,13 +89,17 @@ public final class ChunkStoreServer implements Server {
                 new PartitionTable(world.partitionCount()),
                 new FormerHolderTable(node.loop()));
         cache = new ResourceCache(settings.cacheBytes());
-        checkpointer = new Checkpointer(context, cache);
+        var checksums =
+                new TerrainChecksums(settings.cacheBytes() / CACHE_BYTES_PER_CHECKSUM_BYTE, world.partitionCount());
+        context.partitions().addListener(checksums);
+        checkpointer = new Checkpointer(context, cache, checksums);
         loader = new ResourceLoader(context, cache, checkpointer);
         new AuditTrimmer(context).start();
         views = new ViewService(context, cache, loader);
         var snapshots = new SnapshotRegistry(context, checkpointer);
-        var compactor = new BlockCompactor(context, loader, checkpointer);
-        var applier = new RecordApplier(context, checkpointer, compactor, views, new ReadService(context, loader));
+        var compactor = new BlockCompactor(context, loader, checkpointer, checksums);
+        var applier =
+                new RecordApplier(context, checkpointer, compactor, views, new ReadService(context, loader, checksums));
         follower = new FeedFollower(context, cache, loader, checkpointer, applier, snapshots, feedFactory);
         var generation = new GenerationScheduler(context);
         var peerClient = new PeerClient(context);

@@ -79,6 +79,39 @@ class TerrainReadTest {
         assertThat(preferredStore.getMetric("store_disk_chunk_reads_total")).isEqualTo(diskReadCount);
     }
 
+    /** A vote from an outdated checksum or version would differ, and the client would ask again. */
+    @Test
+    void votesAgainWithoutReadingTerrainUntilItChanges() {
+        thirdStore.node.crash();
+        cluster.clientView.setStores(0, 1);
+        cluster.adminView.setStores(0, 1);
+        cluster.awaitResult(cluster.admin.generateWorld(
+                new GenerationPlan(List.of(new GenerationPlan.Region(new ChunkRectangle(0, 0, 8, 8), 0))), _ -> {}));
+        Store voter = cluster.stores.get(1);
+        ResourceId chunkId = ResourceId.ofChunk(1, 1);
+        assertViewNeedsOneVote(chunkId, voter);
+        assertThat(voter.getMetric("store_disk_chunk_reads_total")).isOne();
+
+        assertViewNeedsOneVote(chunkId, voter);
+
+        assertThat(voter.getMetric("store_disk_chunk_reads_total")).isOne();
+        for (int blockIndex = 0; blockIndex < 2 * StoreCluster.SETTINGS.compactionBlockCount(); blockIndex++) {
+            cluster.log.commitEdit(chunkId, new Mutation.SetBlock(blockIndex, 777));
+            runMillis(100);
+            assertViewNeedsOneVote(chunkId, voter);
+        }
+        assertThat(voter.getMetric("store_block_compactions_total")).isPositive();
+    }
+
+    private void assertViewNeedsOneVote(ResourceId chunkId, Store voter) {
+        long readCount = voter.getMetric("store_reads_total");
+        cluster.viewer.subscribe(chunkId, cluster.log.getPosition());
+        cluster.waitUntil(cluster.viewer::areAllCurrent);
+        cluster.viewer.unsubscribe(chunkId);
+        runMillis(100);
+        assertThat(voter.getMetric("store_reads_total")).isEqualTo(readCount + 1);
+    }
+
     private void editChunks(List<ResourceId> chunkIds) {
         chunkIds.forEach(chunkId -> cluster.log.commitEdit(chunkId, new Mutation.SetBlock(1, 2)));
         cluster.flushAndTruncateLog();

@@ -28,13 +28,16 @@ public final class BlockCompactor {
     private final StoreContext context;
     private final ResourceLoader loader;
     private final Checkpointer checkpointer;
+    private final TerrainChecksums checksums;
     private final Pacer pacer;
     private final Metrics.Counter compactions;
 
     /** The first element is being compacted, or is about to be. */
     private final LinkedHashSet<ResourceId> queuedChunks = new LinkedHashSet<>();
 
-    public BlockCompactor(StoreContext context, ResourceLoader loader, Checkpointer checkpointer) {
+    public BlockCompactor(
+            StoreContext context, ResourceLoader loader, Checkpointer checkpointer, TerrainChecksums checksums) {
+        this.checksums = checksums;
         this.context = context;
         this.loader = loader;
         this.checkpointer = checkpointer;
@@ -82,6 +85,7 @@ public final class BlockCompactor {
                 Math.clamp(chunk.getBlockChangeCount() / CHANGES_PER_INTERVAL, 1, MAX_INTERVAL_COUNT)));
         chunk.setTerrain(Terrain.wrap(entry.getTerrain()));
         chunk.compactBlocks();
+        checksums.removeChecksum(entry);
         entry.setTerrain(chunk.getTerrain().getEncoding());
         entry.dirtyParts |= CacheEntry.TERRAIN;
         chunk.setTerrain(null);

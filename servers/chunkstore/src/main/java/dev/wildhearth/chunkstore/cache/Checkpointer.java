@@ -44,6 +44,7 @@ public final class Checkpointer implements PartitionTable.Listener {
 
     private final StoreContext context;
     private final ResourceCache cache;
+    private final TerrainChecksums checksums;
     private final Pacer slicePacer;
     private final Metrics.Counter writtenBytes;
 
@@ -62,8 +63,9 @@ public final class Checkpointer implements PartitionTable.Listener {
     private int nextGroup;
     private boolean isWriting;
 
-    public Checkpointer(StoreContext context, ResourceCache cache) {
+    public Checkpointer(StoreContext context, ResourceCache cache, TerrainChecksums checksums) {
         this.context = context;
+        this.checksums = checksums;
         this.cache = cache;
         dirtyBytes = new long[context.world().partitionCount()];
         slicePacer = new Pacer(context.getLoop(), SLICE_INTERVAL, this::encodeSlice);
@@ -85,6 +87,9 @@ public final class Checkpointer implements PartitionTable.Listener {
             encodingQueue.get(entry.pendingCheckpointNumber).encodeEntry(entry);
         }
         if (entry.dirtyParts == 0) {
+            if (entry.getVersion() == 0) {
+                checksums.removeChecksum(entry);
+            }
             entry.dirtyParts = CacheEntry.STATE;
             entry.isRetained = true;
             entry.pinCount++;

@@ -20,17 +20,26 @@ public final class ReadHasher {
      * that they refer to. If {@code isExact}, a malformed terrain throws {@code DecodingException}.
      */
     public static ReadDigest hashImage(CacheEntry entry, ResourceImage image, int omittedBytes, boolean isExact) {
-        byte[] state = entry.getResource() instanceof Chunk chunk
-                ? ResourceImage.encodeStateWithoutBlocks(chunk)
-                : image.state();
-        long hash = addBytes(addBytes(omittedBytes, state), image.customData());
-        return addBlocks(entry, image, entry.getVersion(), hash, isExact);
+        if (entry.getId().isChunk()) {
+            return hashChunk(
+                    entry, RowChecksums.computeChecksum(image.terrain()), image.customData(), omittedBytes, isExact);
+        }
+        long hash = addBytes(addBytes(omittedBytes, image.state()), image.customData());
+        return ReadDigest.ofExactHash(entry.partition.getPosition(), entry.getVersion(), hash);
     }
 
-    /** Like {@link #hashImage}, for only a chunk's blocks. The digest's version is the block version. */
-    static ReadDigest hashBlocks(CacheEntry entry, ResourceImage image, boolean isExact) {
+    /** Like {@link #hashImage}. {@code entry} needs its terrain only if {@code isExact} and {@code terrainChecksum} is not empty. */
+    static ReadDigest hashChunk(
+            CacheEntry entry, byte[] terrainChecksum, byte[] customData, int omittedBytes, boolean isExact) {
+        byte[] state = ResourceImage.encodeStateWithoutBlocks((Chunk) entry.getResource());
+        long hash = addBytes(addBytes(omittedBytes, state), customData);
+        return addBlocks(entry, terrainChecksum, entry.getVersion(), hash, isExact);
+    }
+
+    /** Like {@link #hashChunk}, for only the blocks. The digest's version is the block version. */
+    static ReadDigest hashBlocks(CacheEntry entry, byte[] terrainChecksum, boolean isExact) {
         long blockVersion = entry.getBlockVersion();
-        return addBlocks(entry, image, blockVersion, addValue(0, blockVersion), isExact);
+        return addBlocks(entry, terrainChecksum, blockVersion, addValue(0, blockVersion), isExact);
     }
 
     public static ReadDigest hashVersion(CacheEntry entry, boolean isBlocksOnly) {
@@ -49,9 +58,9 @@ public final class ReadHasher {
     }
 
     private static ReadDigest addBlocks(
-            CacheEntry entry, ResourceImage image, long version, long hash, boolean isExact) {
+            CacheEntry entry, byte[] terrainChecksum, long version, long hash, boolean isExact) {
         long position = entry.partition.getPosition();
-        if (image.terrain().length == 0) {
+        if (terrainChecksum.length == 0) {
             return ReadDigest.ofExactHash(position, version, hash);
         }
         int[] changes = ((Chunk) entry.getResource()).getBlockChanges();
@@ -61,15 +70,19 @@ public final class ReadHasher {
             changeSum += addValue(0, change);
         }
         Optional<Long> exactHash = isExact
-                ? Optional.of(addBytes(hash, Terrain.wrap(image.terrain()).encodeBlockTypes(changes)))
+                ? Optional.of(addBytes(hash, Terrain.wrap(entry.getTerrain()).encodeBlockTypes(changes)))
                 : Optional.empty();
-        return new ReadDigest(position, version, addBytes(addValue(hash, changeSum), image.terrain()), exactHash);
+        return new ReadDigest(position, version, addChecksum(addValue(hash, changeSum), terrainChecksum), exactHash);
     }
 
     private static long addBytes(long hash, byte[] bytes) {
-        long result = addValue(hash, bytes.length);
-        for (var checksum = ByteBuffer.wrap(RowChecksums.computeChecksum(bytes)); checksum.hasRemaining(); ) {
-            result = addValue(result, checksum.getInt());
+        return addChecksum(hash, RowChecksums.computeChecksum(bytes));
+    }
+
+    private static long addChecksum(long hash, byte[] checksum) {
+        long result = addValue(hash, RowChecksums.getValueBytes(checksum));
+        for (var buffer = ByteBuffer.wrap(checksum); buffer.hasRemaining(); ) {
+            result = addValue(result, buffer.getInt());
         }
         return result;
     }

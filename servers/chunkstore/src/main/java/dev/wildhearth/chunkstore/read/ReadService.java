@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore.read;
 
 import dev.wildhearth.chunkstore.cache.ResourceLoader;
+import dev.wildhearth.chunkstore.cache.TerrainChecksums;
 import dev.wildhearth.chunkstore.partition.Partition;
 import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
@@ -32,14 +33,16 @@ public final class ReadService implements PartitionTable.Listener {
     private final Map<Partition, LongOpenHashSet> changedAreas = new LinkedHashMap<>();
     private long leaderlessCheckCount;
 
-    public ReadService(StoreContext context, ResourceLoader loader) {
+    public ReadService(StoreContext context, ResourceLoader loader, TerrainChecksums checksums) {
         this.context = context;
         notificationPacer = new Pacer(context.getLoop(), NOTIFICATION_INTERVAL, this::sendChanges);
         context.getLoop().scheduleRepeating(LOG_CHECK_PERIOD, this::checkLogLeader);
         context.partitions().addListener(this);
         context.node()
                 .network()
-                .listen(ReadProtocol.PROTOCOL, connection -> new ReadSession(context, loader, this, connection));
+                .listen(
+                        ReadProtocol.PROTOCOL,
+                        connection -> new ReadSession(context, loader, checksums, this, connection));
     }
 
     void addConnection(Connection<ReadProtocol.Response> connection) {

@@ -3,6 +3,7 @@ package dev.wildhearth.chunkstore.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.chunkstore.cache.ResourceLoader;
+import dev.wildhearth.chunkstore.cache.TerrainChecksums;
 import dev.wildhearth.chunkstore.partition.CacheEntry;
 import dev.wildhearth.chunkstore.partition.CustomDataDemand;
 import dev.wildhearth.chunkstore.partition.Partition;
@@ -19,6 +20,7 @@ import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,8 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
 
     /** Only a store that has lagged for long collects this many. It closes the connection, and the worker resends. */
     private static final int MAX_PENDING_CALLS = 1 << 16;
+
+    private static final byte[] ABSENT = new byte[0];
 
     private static final class PendingCall {
         final ReadProtocol.Call call;
@@ -51,6 +56,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
 
     private final StoreContext context;
     private final ResourceLoader loader;
+    private final TerrainChecksums checksums;
     private final ReadService service;
     private final Connection<ReadProtocol.Response> connection;
     private final AdmissionQueue<PendingCall> admissionQueue;
@@ -63,10 +69,12 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     ReadSession(
             StoreContext context,
             ResourceLoader loader,
+            TerrainChecksums checksums,
             ReadService service,
             Connection<ReadProtocol.Response> connection) {
         this.context = context;
         this.loader = loader;
+        this.checksums = checksums;
         this.service = service;
         this.connection = connection;
         admissionQueue = new AdmissionQueue<>(MAX_LOADING_CALLS, connection::isWritable, this::startCall);
@@ -147,26 +155,71 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                 ReadDigest digest = ReadHasher.hashListing(listing, partition.getPosition());
                 finishCall(pending, createVote(pending.call, digest, () -> new ReadProtocol.Machines(listing)));
             }
-            case ReadProtocol.ReadView read ->
-                loader.loadForViewer(
-                        partition,
-                        read.resourceId(),
-                        read.resourceId().isChunk(),
-                        (entry, _) -> finishLoad(pending, () -> readView(pending.call, read, entry)));
+            case ReadProtocol.ReadView read -> startViewRead(pending, read);
             case ReadProtocol.ReadVersion read ->
                 loader.loadForViewer(
                         partition,
                         read.resourceId(),
                         false,
                         (entry, _) -> finishLoad(pending, () -> readVersion(pending.call, read, entry)));
-            case ReadProtocol.ReadResource read ->
-                loader.loadForWorker(
-                        partition,
-                        read.resourceId(),
-                        includesTerrain(read),
-                        read.needsCustomData(),
-                        (entry, padding) ->
-                                finishLoad(pending, () -> readResource(pending.call, read, entry, padding)));
+            case ReadProtocol.ReadResource read -> startResourceRead(pending, read);
+        }
+    }
+
+    private void startViewRead(PendingCall pending, ReadProtocol.ReadView read) {
+        ResourceId id = read.resourceId();
+        boolean skipsTerrain = id.isChunk() && canSkipTerrain(pending, id);
+        ResourceLoader.Callback callback = (entry, _) -> finishTerrainLoad(
+                pending, entry, id.isChunk(), skipsTerrain, checksum -> readView(pending.call, read, entry, checksum));
+        if (skipsTerrain && checksums.isUnedited(pending.partition, id)) {
+            var entry = new CacheEntry(pending.partition, id);
+            entry.setResource(Resource.createInitial(id));
+            callback.onLoaded(entry, ABSENT);
+        } else {
+            loader.loadForViewer(pending.partition, id, id.isChunk() && !skipsTerrain, callback);
+        }
+    }
+
+    private void startResourceRead(PendingCall pending, ReadProtocol.ReadResource read) {
+        boolean skipsTerrain = includesTerrain(read) && canSkipTerrain(pending, read.resourceId());
+        loader.loadForWorker(
+                pending.partition,
+                read.resourceId(),
+                includesTerrain(read) && !skipsTerrain,
+                read.needsCustomData(),
+                (entry, padding) -> finishTerrainLoad(
+                        pending,
+                        entry,
+                        includesTerrain(read) || read.isBlocksOnly(),
+                        skipsTerrain,
+                        checksum -> readResource(pending.call, read, entry, checksum, padding)));
+    }
+
+    private boolean canSkipTerrain(PendingCall pending, ResourceId chunkId) {
+        return !pending.call.needsContent()
+                && !pending.call.needsExactHash()
+                && checksums.findChecksum(pending.partition, chunkId).length > 0;
+    }
+
+    /** {@code voter} receives the terrain's checksum, which is empty unless {@code usesTerrain} and the generator works. */
+    private void finishTerrainLoad(
+            PendingCall pending,
+            CacheEntry entry,
+            boolean usesTerrain,
+            boolean hasSkippedTerrain,
+            Function<byte[], ReadProtocol.Vote> voter) {
+        if (hasSkippedTerrain) {
+            byte[] checksum = checksums.findChecksum(pending.partition, entry.getId());
+            if (checksum.length == 0) {
+                // It was removed during the load.
+                startCall(pending);
+            } else {
+                finishLoad(pending, () -> voter.apply(checksum));
+            }
+        } else {
+            finishLoad(
+                    pending,
+                    () -> voter.apply(usesTerrain && entry.hasTerrain() ? checksums.addChecksum(entry) : ABSENT));
         }
     }
 
@@ -207,10 +260,15 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                 digest, call.needsContent() ? Optional.of(contentSupplier.get()) : Optional.empty());
     }
 
-    private static ReadProtocol.Vote readView(ReadProtocol.Call call, ReadProtocol.ReadView read, CacheEntry entry) {
-        ResourceImage image = entry.encodeViewImage(read.isBlocksOnly());
-        ReadDigest digest = ReadHasher.hashImage(entry, image, 0, call.needsExactHash());
-        return createVote(call, digest, () -> new ReadProtocol.Image(image, 0, digest.position()));
+    private static ReadProtocol.Vote readView(
+            ReadProtocol.Call call, ReadProtocol.ReadView read, CacheEntry entry, byte[] terrainChecksum) {
+        ReadDigest digest = entry.getId().isChunk()
+                ? ReadHasher.hashChunk(entry, terrainChecksum, ABSENT, 0, call.needsExactHash())
+                : ReadHasher.hashImage(entry, entry.encodeViewImage(false), 0, false);
+        return createVote(
+                call,
+                digest,
+                () -> new ReadProtocol.Image(entry.encodeViewImage(read.isBlocksOnly()), 0, digest.position()));
     }
 
     private static ReadProtocol.Vote readVersion(
@@ -220,17 +278,24 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     }
 
     private static ReadProtocol.Vote readResource(
-            ReadProtocol.Call call, ReadProtocol.ReadResource read, CacheEntry entry, byte[] padding) {
-        if (read.isBlocksOnly() && entry.hasTerrain()) {
-            ResourceImage image = entry.encodeViewImage(true);
-            ReadDigest digest = ReadHasher.hashBlocks(entry, image, call.needsExactHash());
-            return createVote(call, digest, () -> new ReadProtocol.Image(image, 0, digest.position()));
+            ReadProtocol.Call call,
+            ReadProtocol.ReadResource read,
+            CacheEntry entry,
+            byte[] terrainChecksum,
+            byte[] padding) {
+        if (read.isBlocksOnly() && terrainChecksum.length > 0) {
+            ReadDigest digest = ReadHasher.hashBlocks(entry, terrainChecksum, call.needsExactHash());
+            return createVote(
+                    call, digest, () -> new ReadProtocol.Image(entry.encodeViewImage(true), 0, digest.position()));
         }
         int customDataBytes = entry.getResource().getCustomDataBytes();
         boolean mayOmitCustomData = !read.needsCustomData() && entry.getId().isChunk();
         boolean omitsCustomData = mayOmitCustomData && customDataBytes > CustomDataDemand.MAX_SMALL_BYTES;
         ResourceImage image = entry.encodeImage(includesTerrain(read) && entry.hasTerrain(), !omitsCustomData);
-        ReadDigest digest = ReadHasher.hashImage(entry, image, customDataBytes, call.needsExactHash());
+        ReadDigest digest = entry.getId().isChunk()
+                ? ReadHasher.hashChunk(
+                        entry, terrainChecksum, image.customData(), customDataBytes, call.needsExactHash())
+                : ReadHasher.hashImage(entry, image, customDataBytes, false);
         int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.getId());
         return createVote(
                 call,
