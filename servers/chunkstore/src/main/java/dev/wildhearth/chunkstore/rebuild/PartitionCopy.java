@@ -7,6 +7,7 @@ import dev.wildhearth.chunkstore.partition.StoreContext;
 import dev.wildhearth.chunkstore.peer.CopyPacer;
 import dev.wildhearth.chunkstore.peer.PeerClient;
 import dev.wildhearth.chunkstore.peer.PeerProtocol;
+import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
@@ -43,6 +44,7 @@ final class PartitionCopy {
 
     private final int index;
     private final CopyPacer copyPacer;
+    private final CopyWriteBatcher batcher;
     private final BlockingExecutor patchExecutor;
     private final StoreContext context;
     private final PeerClient client;
@@ -59,9 +61,11 @@ final class PartitionCopy {
             int index,
             List<NodeId> sources,
             CopyPacer copyPacer,
+            CopyWriteBatcher batcher,
             BlockingExecutor patchExecutor,
             Consumer<Optional<Partition>> callback) {
         this.copyPacer = copyPacer;
+        this.batcher = batcher;
         this.patchExecutor = patchExecutor;
         this.context = context;
         this.client = client;
@@ -110,7 +114,10 @@ final class PartitionCopy {
         Transfer(NodeId peer) {
             this.peer = peer;
             writer = new TableWriter(
-                    context.storage(), index, () -> scheduleStep(WRITE_RETRY_DELAY, PartitionCopy.this::start));
+                    context.storage(),
+                    batcher,
+                    index,
+                    () -> scheduleStep(WRITE_RETRY_DELAY, PartitionCopy.this::start));
         }
 
         void requestSnapshot() {
@@ -221,21 +228,23 @@ final class PartitionCopy {
             GenerationState generation = source.plan().regions().isEmpty()
                     ? GenerationState.NONE
                     : GenerationState.createInitial(source.plan());
-            var changes = new ArrayList<>(writer.getDeferredChanges());
+            var changes = new ArrayList<RowChange>();
             changes.add(generation.toChange(index));
             changes.add(source.status().toChange(index));
             changes.add(AuditStatus.CONFIRMED
                     .withPendingRecords(0, source.header().position())
                     .toChange(index));
             changes.add(source.header().toChange(index));
+            writer.finishCopy(changes, guardStep(this::openCopy));
+        }
+
+        private void openCopy() {
             context.storage()
-                    .submitWrite(
-                            rows -> {
-                                rows.writeChanges(changes);
-                                return Partition.readFrom(rows, index).orElseThrow();
-                            },
-                            partition ->
-                                    guardStep(() -> callback.accept(partition)).run());
+                    .submitRead(
+                            patchExecutor,
+                            rows -> Partition.readFrom(rows, index),
+                            result ->
+                                    guardStep(() -> result.ifPresent(callback)).run());
         }
 
         private <R> void sendRequest(PeerProtocol.Request request, Class<R> responseType, Consumer<R> onResponse) {

@@ -60,9 +60,7 @@ public final class PartitionImporter implements AutoCloseable {
 
     /** Durably marks the copy as complete, and returns the items that are read back from the database. */
     public ItemCounter.Subtotal completeCopy() throws IOException {
-        for (Table table : List.copyOf(openFiles.keySet())) {
-            ingestFile(table);
-        }
+        ingestFiles(List.copyOf(openFiles.keySet()));
         synchronized (rows) {
             rows.writeChanges(List.of(
                     CopyStatus.INITIAL.toChange(partition),
@@ -96,17 +94,22 @@ public final class PartitionImporter implements AutoCloseable {
         }
         file.appendRows(List.of(new Row(image.resourceId().value(), value)));
         if (fileBytes.merge(table, (long) value.length, Long::sum) >= TableWriter.FILE_BYTES) {
-            ingestFile(table);
+            ingestFiles(List.of(table));
         }
     }
 
-    private void ingestFile(Table table) throws IOException {
-        fileBytes.remove(table);
-        try (SortedFile file = requireNonNull(openFiles.remove(table))) {
+    private void ingestFiles(List<Table> tables) throws IOException {
+        List<SortedFile> files = tables.stream()
+                .map(table -> requireNonNull(openFiles.get(table)))
+                .toList();
+        for (SortedFile file : files) {
             file.finish();
-            synchronized (rows) {
-                rows.ingestFile(file);
-            }
         }
+        synchronized (rows) {
+            rows.ingestCopiedFiles(files);
+        }
+        files.forEach(SortedFile::close);
+        openFiles.keySet().removeAll(tables);
+        fileBytes.keySet().removeAll(tables);
     }
 }

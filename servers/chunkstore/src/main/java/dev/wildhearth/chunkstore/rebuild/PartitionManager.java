@@ -11,6 +11,7 @@ import dev.wildhearth.chunkstore.partition.StoreContext;
 import dev.wildhearth.chunkstore.peer.CopyPacer;
 import dev.wildhearth.chunkstore.peer.PeerClient;
 import dev.wildhearth.chunkstore.peer.PeerProtocol;
+import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.BlockingExecutor;
@@ -20,6 +21,7 @@ import dev.wildhearth.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,7 @@ public final class PartitionManager implements PartitionTable.Listener {
     private final PeerClient client;
     private final GenerationScheduler generation;
     private final CopyPacer copyPacer;
+    private final CopyWriteBatcher batcher;
     private final BlockingExecutor patchExecutor;
     private final Pacer reconcilePacer;
     private final Metrics.Counter completedCopies;
@@ -72,6 +75,7 @@ public final class PartitionManager implements PartitionTable.Listener {
         this.client = client;
         this.generation = generation;
         copyPacer = new CopyPacer(context);
+        batcher = new CopyWriteBatcher(context.storage());
         patchExecutor = context.getLoop().createBlockingExecutor("store-patch", PATCH_THREAD_COUNT);
         completedCopies =
                 context.getMetrics().getCounter("store_partition_copies_total", "Partitions copied from peers");
@@ -143,6 +147,7 @@ public final class PartitionManager implements PartitionTable.Listener {
         // Starting after the last attempt keeps a partition that has no source from blocking the others.
         int firstIndex = lastCopyIndex + 1;
         var missingPartitions = new IntArrayList();
+        var replayablePartitions = new ArrayList<Integer>();
         for (int offset = 0; offset < partitionCount; offset++) {
             int index = (firstIndex + offset) % partitionCount;
             Partition partition = context.partitions().findOpen(index);
@@ -156,11 +161,14 @@ public final class PartitionManager implements PartitionTable.Listener {
                     continue;
                 }
                 if (context.world().generation() == 0 && !replayedPartitions.get(index)) {
-                    startReplay(index);
+                    replayablePartitions.add(index);
                 } else {
                     missingPartitions.add(index);
                 }
             }
+        }
+        if (!replayablePartitions.isEmpty()) {
+            startReplays(replayablePartitions);
         }
         missingPartitions
                 .intStream()
@@ -183,36 +191,54 @@ public final class PartitionManager implements PartitionTable.Listener {
                         .filter(other -> other.isReadingFrom(peer))
                         .count());
         var copy = new PartitionCopy(
-                context, client, index, sources, copyPacer, patchExecutor, result -> finishCopy(index, result));
+                context,
+                client,
+                index,
+                sources,
+                copyPacer,
+                batcher,
+                patchExecutor,
+                result -> finishCopy(index, result));
         activeCopies.put(index, copy);
         copy.start();
     }
 
-    private void startReplay(int index) {
-        clearingPartitions.set(index);
+    private void startReplays(List<Integer> indexes) {
+        indexes.forEach(clearingPartitions::set);
         var header = PartitionHeader.createInitial(context.world());
         context.storage()
                 .submitWrite(
-                        rows -> tryCreateEmptyCopy(rows, index, header),
-                        result -> result.ifPresent(isCreated -> {
-                            clearingPartitions.clear(index);
-                            if (!isCreated) {
-                                replayedPartitions.set(index);
-                                reconcilePacer.requestRun();
-                            } else if (!isStopped && !context.partitions().isDamaged(index)) {
-                                openPartition(new Partition(index, header, GenerationState.NONE));
+                        rows -> createEmptyCopies(rows, indexes, header),
+                        result -> result.ifPresent(createdCopies -> {
+                            for (int index : indexes) {
+                                clearingPartitions.clear(index);
+                                if (!createdCopies.get(index)) {
+                                    replayedPartitions.set(index);
+                                    reconcilePacer.requestRun();
+                                } else if (!isStopped && !context.partitions().isDamaged(index)) {
+                                    openPartition(new Partition(index, header, GenerationState.NONE));
+                                }
                             }
                         }));
     }
 
-    /** Leftover states belong to a copy that a peer's was about to replace, and are worth patching. */
-    private static boolean tryCreateEmptyCopy(RowStore rows, int index, PartitionHeader header) throws IOException {
-        if (!rows.scanRows(Table.STATE, index, 0, 1).isEmpty()) {
-            return false;
+    /** Skips partitions with leftover states. Those belong to a copy that a peer's was about to replace, and are worth patching. */
+    private static BitSet createEmptyCopies(RowStore rows, List<Integer> indexes, PartitionHeader header)
+            throws IOException {
+        var createdCopies = new BitSet();
+        var changes = new ArrayList<RowChange>();
+        for (int index : indexes) {
+            if (rows.scanRows(Table.STATE, index, 0, 1).isEmpty()) {
+                Partition.deleteFrom(rows, index);
+                changes.add(header.toChange(index));
+                changes.add(CopyStatus.INITIAL.toChange(index));
+                createdCopies.set(index);
+            }
         }
-        Partition.deleteFrom(rows, index);
-        rows.writeChanges(List.of(header.toChange(index), CopyStatus.INITIAL.toChange(index)));
-        return true;
+        if (!changes.isEmpty()) {
+            rows.writeChanges(changes);
+        }
+        return createdCopies;
     }
 
     private void finishCopy(int index, Optional<Partition> copy) {

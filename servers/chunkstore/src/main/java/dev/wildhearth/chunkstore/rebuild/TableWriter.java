@@ -21,6 +21,7 @@ final class TableWriter {
     private static final int MIN_FILE_BYTES = 128 << 10;
 
     private final Storage storage;
+    private final CopyWriteBatcher batcher;
     private final int partition;
     private final Runnable onFailure;
     private final List<RowChange> deferredChanges = new ArrayList<>();
@@ -32,7 +33,8 @@ final class TableWriter {
     private boolean isClosed;
 
     /** {@code onFailure} runs instead of a page's callback if a file cannot be written. */
-    TableWriter(Storage storage, int partition, Runnable onFailure) {
+    TableWriter(Storage storage, CopyWriteBatcher batcher, int partition, Runnable onFailure) {
+        this.batcher = batcher;
         this.storage = storage;
         this.partition = partition;
         this.onFailure = onFailure;
@@ -60,12 +62,13 @@ final class TableWriter {
 
     /** Writes {@code newRows} through the write-ahead log. An empty value deletes its row. */
     void writeRows(Table table, List<Row> newRows, Runnable onWritten) {
-        storage.submitCommand(rows -> rows.writeChanges(listChanges(table, newRows)), onWritten);
+        batcher.submitChanges(listChanges(table, newRows), () -> !isClosed, onWritten);
     }
 
-    /** Returns the rows that the caller must still write. */
-    List<RowChange> getDeferredChanges() {
-        return deferredChanges;
+    /** Writes the rows of small tables and {@code lastChanges} atomically, after all pages. */
+    void finishCopy(List<RowChange> lastChanges, Runnable onWritten) {
+        deferredChanges.addAll(lastChanges);
+        batcher.submitChanges(List.copyOf(deferredChanges), () -> !isClosed, onWritten);
     }
 
     /** Discards the unfinished file, and prevents further writes. */
@@ -100,7 +103,7 @@ final class TableWriter {
         }
         if (isFileEnd) {
             // Writes run in order, so the copy can continue before this one completes.
-            storage.submitCommand(rows -> rows.ingestCopiedFile(file), () -> storage.closeFile(file, () -> {}));
+            batcher.submitFile(file, () -> !isClosed);
         } else {
             openFile = file;
         }

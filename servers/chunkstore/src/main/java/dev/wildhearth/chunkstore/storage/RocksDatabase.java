@@ -148,26 +148,32 @@ final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    /** A file that overlaps no other goes to the last level and is never compacted. */
-    void ingestFile(RocksSortedFile file, boolean isHiddenFromSnapshots) throws RocksDBException, IOException {
+    /** {@code files} are of one column family. A file that overlaps no other goes to the last level and is never compacted. */
+    void ingestFiles(List<RocksSortedFile> files, boolean isHiddenFromSnapshots) throws RocksDBException, IOException {
         if (hasUnflushedDeletion) {
             // Otherwise the loss of the log's end could restore an old header above the rows of a new copy.
             flushTables();
         }
-        // RocksDB takes a second name, so that the ingestion can be repeated after a failure.
-        Path link = file.path.resolveSibling("link.sst");
-        Files.deleteIfExists(link);
-        if (!Quarantine.tryCreateLink(link, file.path)) {
-            Files.copy(file.path, link);
+        var links = new ArrayList<String>();
+        for (RocksSortedFile file : files) {
+            // RocksDB takes a second name, so that the ingestion can be repeated after a failure.
+            Path link = file.path.resolveSibling("link-" + links.size() + ".sst");
+            Files.deleteIfExists(link);
+            if (!Quarantine.tryCreateLink(link, file.path)) {
+                Files.copy(file.path, link);
+            }
+            links.add(link.toString());
         }
         try (var ingestionOptions = new IngestExternalFileOptions()
                         .setMoveFiles(true)
                         .setSnapshotConsistency(isHiddenFromSnapshots);
                 var batch = new WriteBatch()) {
-            database.ingestExternalFile(getFamily(file.table), List.of(link.toString()), ingestionOptions);
+            database.ingestExternalFile(getFamily(files.getFirst().table), links, ingestionOptions);
             ContinuityChain.Extension extension = chain.new Extension();
-            ingestedBytes.add(Files.size(file.path));
-            extension.addMarker(file.partition, file.getMarker());
+            for (RocksSortedFile file : files) {
+                ingestedBytes.add(Files.size(file.path));
+                extension.addMarker(file.partition, file.getMarker());
+            }
             extension.writeBatch(batch);
         }
     }

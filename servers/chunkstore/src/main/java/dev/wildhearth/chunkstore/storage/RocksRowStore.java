@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -124,19 +125,27 @@ public final class RocksRowStore implements RowStore {
 
     @Override
     public void ingestFile(SortedFile file) throws IOException {
-        ingestFile(file, true);
+        ingestFiles(List.of(file), true);
     }
 
     @Override
-    public void ingestCopiedFile(SortedFile file) throws IOException {
-        ingestFile(file, false);
+    public void ingestCopiedFiles(List<SortedFile> files) throws IOException {
+        ingestFiles(files, false);
     }
 
-    private void ingestFile(SortedFile file, boolean isHiddenFromSnapshots) throws IOException {
-        var rocksFile = (RocksSortedFile) file;
-        rocksFile.finish();
-        if (!rocksFile.isEmpty()) {
-            runCommand(open -> open.ingestFile(rocksFile, isHiddenFromSnapshots));
+    private void ingestFiles(List<SortedFile> files, boolean isHiddenFromSnapshots) throws IOException {
+        var filesByFamily = new TreeMap<Integer, List<RocksSortedFile>>();
+        for (SortedFile file : files) {
+            var rocksFile = (RocksSortedFile) file;
+            rocksFile.finish();
+            if (!rocksFile.isEmpty()) {
+                filesByFamily
+                        .computeIfAbsent(RocksOptions.getFamilyIndex(rocksFile.table), _ -> new ArrayList<>())
+                        .add(rocksFile);
+            }
+        }
+        for (List<RocksSortedFile> familyFiles : filesByFamily.values()) {
+            runCommand(open -> open.ingestFiles(familyFiles, isHiddenFromSnapshots));
         }
     }
 

@@ -28,11 +28,13 @@ public interface RowStore extends RowReader, Closeable {
     void ingestFile(SortedFile file) throws IOException;
 
     /**
-     * Like {@link #ingestFile}, for a partition that no snapshot is used for. Older snapshots may see the rows; a file
+     * Like {@link #ingestFile}, for disjoint files of partitions that no snapshot is used for. Older snapshots may see the rows; a file
      * that is hidden from them is rewritten once they are closed.
      */
-    default void ingestCopiedFile(SortedFile file) throws IOException {
-        ingestFile(file);
+    default void ingestCopiedFiles(List<SortedFile> files) throws IOException {
+        for (SortedFile file : files) {
+            ingestFile(file);
+        }
     }
 
     /** Returns a finished file of ascending {@code rows}. Any thread may call this. */
