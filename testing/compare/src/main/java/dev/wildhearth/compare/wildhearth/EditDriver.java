@@ -62,21 +62,15 @@ public final class EditDriver implements LoadDriver {
                         context.settings().playerCount());
     }
 
+    /** A player who was idle has credits for six edits, so a larger batch takes several round trips. */
     @Override
     public List<LoadLevel> listLevels() {
         Stream<LoadLevel> levels = context.trial().workload() == Workload.TOWN
-                ? Stream.of(
-                        createLevel(256, 32),
-                        createLevel(512, 32),
-                        createLevel(128, 64),
-                        createLevel(256, 64),
-                        createLevel(2048, 1),
-                        createLevel(4096, 1))
-                : Stream.of(
+                ? Stream.of(createLevel(2048, 6), createLevel(3072, 6), createLevel(1024, 6), createLevel(1024, 16),
+                        createLevel(512, 32), createLevel(2048, 1), createLevel(4096, 1))
+                : Stream.of(createLevel(2048, 6), createLevel(1024, 6),
                         createLevel(512, EditGenerator.CONSECUTIVE_EDIT_COUNT),
-                        createLevel(768, EditGenerator.CONSECUTIVE_EDIT_COUNT),
                         createLevel(1024, EditGenerator.CONSECUTIVE_EDIT_COUNT),
-                        createLevel(256, EditGenerator.CONSECUTIVE_EDIT_COUNT),
                         createLevel(2048, 1),
                         createLevel(4096, 1));
         return levels.distinct().toList();
