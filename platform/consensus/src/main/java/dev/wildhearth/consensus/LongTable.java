@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * reference per bucket. Iteration order and snapshot bytes depend only on the contents, never on the insertion history.
  * A restored bucket is decoded on its first use, so a restore does no work per row either.
  *
+ * <p>Random writes reach all buckets within milliseconds, so those copies would stop a busy table's thread for as long as it
+ * takes to copy the table. {@link #prepareSnapshot} makes them beforehand instead, a few at a time.
+ *
  * <p>A row handle is valid until the next {@link #insertRow}, {@link #removeRow} or {@link #restoreSnapshot}. Its value
  * differs between replicas, so it must not be stored in replicated state.
  */
@@ -45,6 +48,12 @@ public final class LongTable {
     /** Whether a snapshot may reference the bucket's array, which is then immutable. */
     private final boolean[] isShared;
 
+    /** A copy of an unshared bucket for the next snapshot, or null. Every write goes to both, so they are always equal. */
+    private final long[] @Nullable [] mirrors;
+
+    /** The buckets below this index have been prepared for the next snapshot. */
+    private int preparedBucketCount;
+
     /** The snapshot bytes of each bucket that is not decoded yet. Its array is empty meanwhile. */
     private final @Nullable ByteBuffer[] encodedBuckets;
 
@@ -66,6 +75,7 @@ public final class LongTable {
         buckets = new long[bucketCount][];
         rowCounts = new int[bucketCount];
         slotMasks = new int[bucketCount];
+        mirrors = new long[bucketCount][];
         isShared = new boolean[bucketCount];
         encodedBuckets = new ByteBuffer[bucketCount];
         Arrays.fill(buckets, EMPTY_BUCKET);
@@ -136,10 +146,9 @@ public final class LongTable {
         if (rowCounts[bucketIndex] * 4 >= slotCount * 3) {
             resizeBucket(bucketIndex, Math.max(MIN_SLOT_COUNT, slotCount * 2));
         }
-        long[] slots = getWritableBucket(bucketIndex);
         long tag = toTag(key);
-        int offset = findSlotOffset(slots, tag);
-        slots[offset] = tag;
+        int offset = findSlotOffset(buckets[bucketIndex], tag);
+        writeSlot(bucketIndex, offset, tag);
         rowCounts[bucketIndex]++;
         rowCount++;
         return toRow(bucketIndex, offset);
@@ -150,7 +159,7 @@ public final class LongTable {
     }
 
     public void setValue(long row, int columnIndex, long value) {
-        getWritableBucket((int) (row >>> Integer.SIZE))[getValueOffset(row, columnIndex)] = value;
+        writeSlot((int) (row >>> Integer.SIZE), getValueOffset(row, columnIndex), value);
     }
 
     /** Removes the row with {@code key}, and returns whether there was one. */
@@ -162,6 +171,10 @@ public final class LongTable {
         int bucketIndex = getBucketIndex(key);
         long[] slots = getWritableBucket(bucketIndex);
         clearSlot(slots, (int) row);
+        long[] mirror = mirrors[bucketIndex];
+        if (mirror != null) {
+            clearSlot(mirror, (int) row);
+        }
         rowCounts[bucketIndex]--;
         rowCount--;
         int slotCount = slots.length / slotLength;
@@ -176,11 +189,24 @@ public final class LongTable {
         return getSortedKeys(bucketIndex, getBucket(bucketIndex));
     }
 
+    /** See {@link StateMachine#prepareSnapshot}. A bucket that is unchanged since the last snapshot needs no copy. */
+    public void prepareSnapshot(double progress) {
+        for (; preparedBucketCount < progress * buckets.length; preparedBucketCount++) {
+            if (!isShared[preparedBucketCount]) {
+                mirrors[preparedBucketCount] = buckets[preparedBucketCount].clone();
+            }
+        }
+    }
+
     /** Captures the contents as in {@link StateMachine#takeSnapshot}. An empty table has no parts. */
     public List<Supplier<byte[]>> takeSnapshot() {
-        long[][] capturedBuckets = buckets.clone();
+        long[][] capturedBuckets = new long[buckets.length][];
+        for (int index = 0; index < buckets.length; index++) {
+            isShared[index] = mirrors[index] == null;
+            capturedBuckets[index] = Objects.requireNonNullElse(mirrors[index], buckets[index]);
+        }
+        discardMirrors();
         @Nullable ByteBuffer[] capturedEncodings = encodedBuckets.clone();
-        Arrays.fill(isShared, true);
         List<Supplier<byte[]>> parts = new ArrayList<>();
         int bucketIndex = 0;
         while (bucketIndex < buckets.length) {
@@ -199,6 +225,7 @@ public final class LongTable {
 
     /** Replaces the contents with the {@code parts} of a snapshot of a table with the same column and bucket counts. */
     public void restoreSnapshot(List<byte[]> parts) {
+        discardMirrors();
         Arrays.fill(buckets, EMPTY_BUCKET);
         Arrays.fill(encodedBuckets, null);
         Arrays.fill(rowCounts, 0);
@@ -336,6 +363,19 @@ public final class LongTable {
         Arrays.fill(slots, gapOffset, gapOffset + slotLength, EMPTY_TAG);
     }
 
+    private void writeSlot(int bucketIndex, int offset, long value) {
+        getWritableBucket(bucketIndex)[offset] = value;
+        long[] mirror = mirrors[bucketIndex];
+        if (mirror != null) {
+            mirror[offset] = value;
+        }
+    }
+
+    private void discardMirrors() {
+        Arrays.fill(mirrors, null);
+        preparedBucketCount = 0;
+    }
+
     private long[] getWritableBucket(int bucketIndex) {
         if (isShared[bucketIndex]) {
             buckets[bucketIndex] = buckets[bucketIndex].clone();
@@ -353,6 +393,7 @@ public final class LongTable {
             }
         }
         buckets[bucketIndex] = newSlots;
+        mirrors[bucketIndex] = null;
         slotMasks[bucketIndex] = slotCount - 1;
         isShared[bucketIndex] = false;
     }

@@ -14,6 +14,12 @@ public interface StateMachine {
     }
 
     /**
+     * Announces {@link #takeSnapshot}, so that work for it can be spread over time. {@code progress} rises from 0 to 1, at
+     * which the snapshot is due. A snapshot may also come earlier or unannounced. The replicated state must not change.
+     */
+    default void prepareSnapshot(double progress) {}
+
+    /**
      * Captures the current state without work proportional to its size. Each supplier encodes one immutable part of at
      * most 16 MiB, and may be called later, repeatedly and on any thread.
      */

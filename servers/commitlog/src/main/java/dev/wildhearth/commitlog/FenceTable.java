@@ -160,6 +160,10 @@ final class FenceTable {
         }
     }
 
+    void prepareSnapshot(double progress) {
+        entries.prepareSnapshot(progress);
+    }
+
     List<Supplier<byte[]>> captureEntries() {
         return entries.takeSnapshot();
     }

@@ -228,6 +228,11 @@ final class LogStateMachine implements DecidingStateMachine {
     }
 
     @Override
+    public void prepareSnapshot(double progress) {
+        fences.prepareSnapshot(progress);
+    }
+
+    @Override
     public List<Supplier<byte[]>> takeSnapshot() {
         List<Supplier<byte[]>> entryParts = fences.captureEntries();
         List<Supplier<byte[]>> floorParts = fences.captureFloors();

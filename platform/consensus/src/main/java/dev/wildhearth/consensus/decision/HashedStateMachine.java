@@ -76,6 +76,11 @@ final class HashedStateMachine implements StateMachine {
     }
 
     @Override
+    public void prepareSnapshot(double progress) {
+        delegate.prepareSnapshot(progress);
+    }
+
+    @Override
     public List<Supplier<byte[]>> takeSnapshot() {
         byte[] prefix = PREFIX_CODEC.encode(new HashPart(getLatestSample()));
         List<Supplier<byte[]>> parts = new ArrayList<>(List.of(() -> prefix));

@@ -14,6 +14,9 @@ final class LogCompactor {
     /** Up to 3.5 intervals of log are in memory, beside the state and its last snapshot. */
     private static final int HEAP_BYTES_PER_INTERVAL_BYTE = 12;
 
+    /** The state machine prepares a snapshot during this fraction of an interval before it is due. */
+    private static final double PREPARATION_INTERVALS = 0.25;
+
     private final RaftContext raft;
     private final StateMachine stateMachine;
     private final Metrics.Counter snapshots;
@@ -37,6 +40,9 @@ final class LogCompactor {
         double intervals = Math.max(
                 (double) appliedBytes / (double) getIntervalBytes(),
                 (double) appliedEntryCount / raft.settings().snapshotEntryCount());
+        if (intervals > dueFraction - PREPARATION_INTERVALS) {
+            stateMachine.prepareSnapshot(Math.min(1, 1 - (dueFraction - intervals) / PREPARATION_INTERVALS));
+        }
         boolean isDue = intervals >= dueFraction
                 && (leader == null || !leader.getFollowers().hasFollowerCatchingUp());
         if (isDue || intervals >= MAX_DEFERRED_INTERVALS || raft.core().isSnapshotRequired(entry.index())) {

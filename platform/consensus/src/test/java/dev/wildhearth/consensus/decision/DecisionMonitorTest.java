@@ -13,6 +13,7 @@ import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ class DecisionMonitorTest {
     private static final class LimitService implements DecidingStateMachine, Replica.LeadershipListener {
         int limit = 100;
         boolean isAccepted;
+        final List<Double> progressValues = new ArrayList<>();
+        final List<List<Double>> progressValuesBySnapshot = new ArrayList<>();
 
         @Override
         public void apply(byte[] command) {
@@ -45,7 +48,14 @@ class DecisionMonitorTest {
         }
 
         @Override
+        public void prepareSnapshot(double progress) {
+            progressValues.add(progress);
+        }
+
+        @Override
         public List<Supplier<byte[]>> takeSnapshot() {
+            progressValuesBySnapshot.add(List.copyOf(progressValues));
+            progressValues.clear();
             return List.of(() -> new byte[] {1});
         }
 
@@ -112,6 +122,20 @@ class DecisionMonitorTest {
         startReplica(oddNode);
 
         assertStoppedByMajority(oddNode);
+    }
+
+    @Test
+    void announcesEachSnapshotInSteps() {
+        proposeCommands(ORDINARY_AMOUNT, 200);
+
+        assertThat(services.values())
+                .flatExtracting(service -> service.progressValuesBySnapshot)
+                .isNotEmpty()
+                .allSatisfy(values -> assertThat(values)
+                        .hasSizeGreaterThan(2)
+                        .isSorted()
+                        .doesNotHaveDuplicates()
+                        .endsWith(1.0));
     }
 
     @Test
