@@ -66,9 +66,17 @@ public final class EditDriver implements LoadDriver {
     @Override
     public List<LoadLevel> listLevels() {
         Stream<LoadLevel> levels = context.trial().workload() == Workload.TOWN
-                ? Stream.of(createLevel(2048, 6), createLevel(3072, 6), createLevel(1024, 6), createLevel(1024, 16),
-                        createLevel(512, 32), createLevel(2048, 1), createLevel(4096, 1))
-                : Stream.of(createLevel(2048, 6), createLevel(1024, 6),
+                ? Stream.of(
+                        createLevel(2048, 6),
+                        createLevel(3072, 6),
+                        createLevel(1024, 6),
+                        createLevel(1024, 16),
+                        createLevel(512, 32),
+                        createLevel(2048, 1),
+                        createLevel(4096, 1))
+                : Stream.of(
+                        createLevel(2048, 6),
+                        createLevel(1024, 6),
                         createLevel(512, EditGenerator.CONSECUTIVE_EDIT_COUNT),
                         createLevel(1024, EditGenerator.CONSECUTIVE_EDIT_COUNT),
                         createLevel(2048, 1),
