@@ -47,15 +47,15 @@ def read_host_counters(data_directory: str) -> dict:
     return counters
 
 
-def find_processes() -> dict[str, str]:
-    """Returns the node id or command name of each Wildhearth process, by pid."""
+def find_processes(cluster_directory: str) -> dict[str, str]:
+    """Returns the node id or command name of each command, and of each node of cluster_directory, by pid."""
     names_by_pid = {}
     for pid in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
             if Path(f"/proc/{pid}/comm").read_text() == "java\n":
                 words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                if any(word.endswith(".NodeMain") for word in words):
-                    names_by_pid[pid] = next((word for word in words if NODE_ID.fullmatch(word)), "node")
+                if any(word.endswith(".NodeMain") for word in words) and cluster_directory in words:
+                    names_by_pid[pid] = words[words.index(cluster_directory) + 1]
                 elif "dev.wildhearth.cli.Main" in words:
                     names_by_pid[pid] = words[words.index("dev.wildhearth.cli.Main") + 1]
     return names_by_pid
@@ -132,8 +132,8 @@ class Sampler:
         while True:
             time.sleep(1 - (time.time() - os.getpid() % 10 / 10) % 1)
             round_trips_us, self.round_trips_us = self.round_trips_us, []
-            self.write_record("host", round_trips_us=round_trips_us, **read_host_counters(self.arguments.data_directory))
-            for pid, name in find_processes().items():
+            self.write_record("host", round_trips_us=round_trips_us, **read_host_counters(self.arguments.dir))
+            for pid, name in find_processes(self.arguments.dir).items():
                 if pid not in known_pids and self.arguments.keys and NODE_ID.fullmatch(name):
                     known_pids.add(pid)
                     threading.Thread(target=self.watch_node, args=(pid, name), daemon=True).start()
@@ -144,7 +144,7 @@ class Sampler:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", required=True)
-    parser.add_argument("--data-directory", default="/", help="its volume's used bytes are recorded")
+    parser.add_argument("--dir", type=os.path.abspath, default="/", help="the cluster directory of this host's nodes")
     parser.add_argument("--probe", metavar="HOST:PORT", help="a closed port on another host of the cluster, to measure round trips")
     parser.add_argument("--keys", metavar="DIR", help="has ca.crt and monitor.pem, to record the local nodes' readiness and metrics")
     parser.add_argument("--base-port", type=int, default=10000)
