@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowReplicaTest {
@@ -85,6 +86,66 @@ class SlowReplicaTest {
         group.simulation.runFor(Duration.ofMillis(100));
 
         assertThat(group.getLeaders()).containsExactly(followers.get(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void leaderWithStealTimeHandsOverOnceToTheLeastStarvedFollower(int followerIndex) {
+        var group = SimulatedGroup.startServing(5);
+        SimulatedNode expectedLeader = group.getFollowers().get(followerIndex);
+        int term = getTerm(group);
+
+        group.getFollowers().forEach(node -> node.setStealFraction(0.6));
+        group.waitForLeader().setStealFraction(0.6);
+        expectedLeader.setStealFraction(0.02);
+        group.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(group.getLeaders()).containsExactly(expectedLeader);
+        assertThat(getTerm(group)).isEqualTo(term + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void slowLeaderPrefersTheFollowerWithLessStealTime(int followerIndex) {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode expectedLeader = group.getFollowers().get(1 - followerIndex);
+        group.getFollowers().get(followerIndex).setStealFraction(0.35);
+        group.simulation.runFor(Duration.ofSeconds(10));
+        int term = getTerm(group);
+
+        announceVerdicts(group, group.waitForLeader());
+        group.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(group.getLeaders()).containsExactly(expectedLeader);
+        assertThat(getTerm(group)).isEqualTo(term + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.12, 0", "0.5, 0.3", "0.5, 0.5"})
+    void similarStealTimeAndARestartMoveNoLeadership(double leaderFraction, double followerFraction) {
+        var group = SimulatedGroup.startServing(3);
+        group.waitForLeader().setStealFraction(leaderFraction);
+        group.getFollowers().forEach(node -> node.setStealFraction(followerFraction));
+        int term = getTerm(group);
+        group.simulation.runFor(Duration.ofSeconds(10));
+
+        SimulatedNode follower = group.getFollowers().getFirst();
+        follower.crash();
+        group.startNode(follower);
+        group.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(getTerm(group)).isEqualTo(term);
+    }
+
+    @Test
+    void refusesATransferToAMachineWithFarMoreStealTime() {
+        var group = SimulatedGroup.startServing(3);
+        NodeContext admin = group.simulation.addNode(new NodeId(Role.ADMIN, 0)).start();
+        SimulatedNode target = group.getFollowers().getFirst();
+        target.setStealFraction(0.355);
+        group.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(requestTransfer(group, admin, target)).get().asString().endsWith("steal_percent=35");
     }
 
     /** On 1 Gbit/s, the command takes 190 ms to each of four followers. */

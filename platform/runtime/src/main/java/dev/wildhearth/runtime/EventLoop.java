@@ -19,6 +19,11 @@ public interface EventLoop {
     /** Returns Unix time, which may step. No safety decision may depend on it. */
     long getWallClockMillis();
 
+    /** Returns the time that this machine's hypervisor has given to others, per processor, from an arbitrary origin. */
+    default long readStealNanos() {
+        return 0;
+    }
+
     /** Runs {@code task} after the input that is already being processed. Only this method is thread-safe. */
     void execute(Runnable task);
 

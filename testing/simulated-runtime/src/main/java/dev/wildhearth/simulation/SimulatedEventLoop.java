@@ -53,6 +53,11 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     @Override
+    public long readStealNanos() {
+        return node.getStealNanos();
+    }
+
+    @Override
     public long getMonotonicNanos() {
         cpu.chargeClockRead();
         return node.getClock().getMonotonicNanos();

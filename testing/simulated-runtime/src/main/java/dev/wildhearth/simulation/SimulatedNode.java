@@ -24,6 +24,11 @@ public final class SimulatedNode {
     private @Nullable SimulatedProcess process;
     private Release release;
     private long pauseCount;
+    private double stealFraction;
+
+    /** The steal time that {@link #stealFraction} does not account for. */
+    private double stealOffsetNanos;
+
     private @Nullable NodeContext context;
     private boolean hasPower = true;
 
@@ -100,6 +105,18 @@ public final class SimulatedNode {
     /** Alternately runs and pauses the process, as a starved machine does, until the returned action runs. */
     public Runnable startThrottling(Duration runningTime, Duration stoppedTime) {
         return new Throttle(simulation, this, runningTime, stoppedTime)::end;
+    }
+
+    /** Sets the steal time that the machine reports from now on. It slows nothing; {@link #startThrottling} does. */
+    public void setStealFraction(double fraction) {
+        stealOffsetNanos +=
+                (stealFraction - fraction) * simulation.getScheduler().getNowNanos();
+        stealFraction = fraction;
+    }
+
+    long getStealNanos() {
+        return (long)
+                (stealOffsetNanos + stealFraction * simulation.getScheduler().getNowNanos());
     }
 
     /** Applies to this and later processes. By default, work takes no time. */

@@ -5,6 +5,7 @@ import dev.wildhearth.consensus.storage.LogRecord;
 import dev.wildhearth.runtime.NodeId;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
     private long previousTickRound;
     private int silentTickCount;
     private ClientRank clientRank = ClientRank.LOWEST;
+    private Optional<Integer> stealPercent = Optional.empty();
     /** Whether the follower needed a snapshot, and has not reached the commit index since. */
     private boolean isCatchingUp;
 
@@ -76,6 +78,10 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     long getMatchIndex() {
         return matchIndex;
+    }
+
+    Optional<Integer> findStealPercent() {
+        return stealPercent;
     }
 
     ClientRank getClientRank() {
@@ -234,6 +240,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
                             .formatted(follower, ack.commitIndex(), core.getLastIndex())));
         }
         clientRank = ack.clientRank();
+        stealPercent = ack.stealPercent();
         orderedRound = ack.round();
         acknowledgedRound = Math.max(acknowledgedRound, orderedRound);
         SentRequest oldest = inFlightRequests.peekFirst();

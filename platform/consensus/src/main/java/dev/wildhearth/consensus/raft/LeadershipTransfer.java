@@ -55,7 +55,7 @@ final class LeadershipTransfer {
             // A client may still be connecting, and the operator's command repeats its request.
             return Optional.empty();
         }
-        Optional<String> obstacle = findObstacle(target);
+        Optional<String> obstacle = findObstacle(target).or(() -> findStealObstacle(target));
         if (obstacle.isEmpty() && isDue()) {
             startAttempt(List.of(target), "an operator's request");
         }
@@ -69,7 +69,7 @@ final class LeadershipTransfer {
         }
     }
 
-    /** A leader that is outranked or judged slow hands over, but only to a voter that would not hand over in turn. */
+    /** A leader that is outranked, judged slow or on a starved machine hands over, but only to a voter that would not hand over in turn. */
     void handleTick(ClientRank clientRank) {
         remainingTicks = Math.max(0, remainingTicks - 1);
         ticksSinceAttempt = Math.min(RaftContext.HEALTH_TIMEOUT_TICKS, ticksSinceAttempt + 1);
@@ -82,6 +82,9 @@ final class LeadershipTransfer {
         }
         if (isDue() && raft.node().slowNodes().contains(raft.node().nodeId())) {
             startAttempt(listTargets(), "the leader is slow");
+        }
+        if (isDue()) {
+            startAttempt(listTargetsWithLessSteal(), "a follower's machine has far less steal time");
         }
     }
 
@@ -109,7 +112,7 @@ final class LeadershipTransfer {
         if (newCandidates.isEmpty()) {
             return;
         }
-        candidates = newCandidates;
+        candidates = omitStarvedVoters(newCandidates);
         LOGGER.info("Transferring leadership: candidates={} reason={}", candidates, reason);
         appendProposals.run();
         remainingTicks = RaftContext.TICKS_PER_TIMEOUT;
@@ -136,10 +139,41 @@ final class LeadershipTransfer {
         return tickCount > RANK_TRANSFER_DELAY.dividedBy(raft.getTickPeriod());
     }
 
+    private List<NodeId> listTargetsWithLessSteal() {
+        Optional<Integer> leaderPercent = raft.stealMeter().findStealPercent();
+        return followers
+                .findVoters(follower -> StealMeter.isFarHigher(leaderPercent, follower.findStealPercent()))
+                .stream()
+                .filter(voter -> findObstacle(voter).isEmpty())
+                .toList();
+    }
+
+    private Optional<Integer> findStealPercent(NodeId voter) {
+        return followers.findFollower(voter).flatMap(FollowerProgress::findStealPercent);
+    }
+
+    /** Omits the voters that would hand over to one of the others because of their steal time. */
+    private List<NodeId> omitStarvedVoters(List<NodeId> voters) {
+        return voters.stream()
+                .filter(voter -> voters.stream()
+                        .noneMatch(other -> StealMeter.isFarHigher(findStealPercent(voter), findStealPercent(other))))
+                .toList();
+    }
+
     private List<NodeId> listTargets() {
         return followers.findVoters(_ -> true).stream()
                 .filter(voter -> findObstacle(voter).isEmpty())
                 .toList();
+    }
+
+    /** A target with far more steal time would hand the leadership back. */
+    private Optional<String> findStealObstacle(NodeId target) {
+        return findStealPercent(target)
+                .filter(percent -> StealMeter.isFarHigher(
+                        Optional.of(percent), raft.stealMeter().findStealPercent()))
+                .map(percent ->
+                        "the target's machine has far more steal time than the leader's: target=%s steal_percent=%d"
+                                .formatted(target, percent));
     }
 
     private Optional<String> findObstacle(NodeId target) {

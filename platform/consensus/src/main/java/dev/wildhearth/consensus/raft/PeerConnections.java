@@ -32,7 +32,7 @@ final class PeerConnections {
         void onDisconnect(NodeId peer);
     }
 
-    private static final int PROTOCOL_VERSION = 4;
+    private static final int PROTOCOL_VERSION = 5;
 
     private final Network network;
     private final Protocol<RaftRequest, RaftResponse> protocol;

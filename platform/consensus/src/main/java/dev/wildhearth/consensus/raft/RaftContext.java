@@ -18,6 +18,7 @@ record RaftContext(
         ReplicaStore store,
         PeerConnections peers,
         RejoinState rejoin,
+        StealMeter stealMeter,
         BlockingExecutor snapshotEncoder) {
     /** Timeouts are counted in ticks instead of elapsed time, so a local pause does not count against a peer. */
     static final int TICKS_PER_TIMEOUT = 6;

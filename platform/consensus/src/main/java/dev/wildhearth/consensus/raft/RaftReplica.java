@@ -84,6 +84,7 @@ public final class RaftReplica implements Replica {
                         context.nodeId(),
                         context.random().nextLong(),
                         opened.state().isRejoinOverridden()),
+                new StealMeter(context.loop()),
                 context.loop().createBlockingExecutor("raft-transfer", 1));
         election = new Election(raft, this::startLeading);
         compactor = new LogCompactor(raft, stateMachine);
@@ -224,6 +225,7 @@ public final class RaftReplica implements Replica {
     }
 
     private void handleTick() {
+        raft.stealMeter().handleTick();
         Collection<NodeId> clients = listener.listConnectedClients();
         clientRank = ClientRank.of(
                 clients,
@@ -360,7 +362,8 @@ public final class RaftReplica implements Replica {
                             core.getCommitIndex(),
                             raft.store().hasPendingWrites(),
                             rejoin,
-                            clientRank)));
+                            clientRank,
+                            raft.stealMeter().findStealPercent())));
                 }
                 case RaftRequest.Append append -> {
                     election.followLeader(peer);

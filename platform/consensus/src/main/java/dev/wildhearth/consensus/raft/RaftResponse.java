@@ -27,6 +27,7 @@ record RaftResponse(int term, VoterStatus status, Body body) {
      *
      * @param hasPendingWrites if false, every request received before the heartbeat has been answered
      * @param rejoin the operation that the sender needs committed, until it has applied it
+     * @param stealPercent from the sender's {@link StealMeter}
      */
     @Tag(4)
     record HeartbeatAck(
@@ -34,7 +35,8 @@ record RaftResponse(int term, VoterStatus status, Body body) {
             long commitIndex,
             boolean hasPendingWrites,
             Optional<Operation.Rejoin> rejoin,
-            ClientRank clientRank)
+            ClientRank clientRank,
+            Optional<Integer> stealPercent)
             implements Body {}
 
     /** The sender's durable log matches the leader's up to {@code matchIndex}. */

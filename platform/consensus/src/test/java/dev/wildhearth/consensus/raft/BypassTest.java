@@ -66,7 +66,7 @@ class BypassTest implements StateMachine, Replica.LeadershipListener {
                         case RaftRequest.Vote _ -> new RaftResponse.VoteGranted();
                         case RaftRequest.Heartbeat heartbeat ->
                             new RaftResponse.HeartbeatAck(
-                                    heartbeat.round(), 0, true, Optional.empty(), ClientRank.LOWEST);
+                                    heartbeat.round(), 0, true, Optional.empty(), ClientRank.LOWEST, Optional.empty());
                         case RaftRequest.Append append -> {
                             orderedConnection = connection;
                             yield new RaftResponse.AppendAccepted(

@@ -81,6 +81,11 @@ public final class FaultInjector {
         }
 
         @Override
+        public long readStealNanos() {
+            return delegate.readStealNanos();
+        }
+
+        @Override
         public long getWallClockMillis() {
             return delegate.getWallClockMillis() + offsetMillis;
         }

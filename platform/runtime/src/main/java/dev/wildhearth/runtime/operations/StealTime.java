@@ -2,8 +2,10 @@ package dev.wildhearth.runtime.operations;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** The processor time that this machine's hypervisor has given to others, summed over its cores. */
 public final class StealTime {
@@ -22,6 +24,24 @@ public final class StealTime {
         } catch (IOException _) {
             return 0;
         }
+    }
+
+    /** Returns the total since boot over the number of processors, including those that this process may not use. */
+    public static long readNanosPerProcessor() {
+        try (Stream<String> lines = Files.lines(STATISTICS_FILE)) {
+            return parseNanosPerProcessor(lines);
+        } catch (IOException | UncheckedIOException _) {
+            return 0;
+        }
+    }
+
+    static long parseNanosPerProcessor(Stream<String> lines) {
+        return Math.round(1e9
+                * lines.skip(1)
+                        .takeWhile(line -> line.startsWith("cpu"))
+                        .mapToDouble(StealTime::parseSeconds)
+                        .average()
+                        .orElse(0));
     }
 
     static double parseSeconds(String totalsLine) {

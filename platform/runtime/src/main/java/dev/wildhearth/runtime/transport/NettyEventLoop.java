@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.operations.StealTime;
 import dev.wildhearth.runtime.os.AffinityGroup;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.os.NodeThreads;
@@ -66,6 +67,11 @@ public final class NettyEventLoop implements EventLoop, Closeable {
     @Override
     public long getMonotonicNanos() {
         return System.nanoTime() - originNanos;
+    }
+
+    @Override
+    public long readStealNanos() {
+        return StealTime.readNanosPerProcessor();
     }
 
     @Override

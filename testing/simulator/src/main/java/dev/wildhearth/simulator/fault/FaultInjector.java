@@ -170,9 +170,14 @@ final class FaultInjector {
         ClusterNode node = drawNode(SERVER_ROLES);
         Duration runningTime = choices.drawDuration(10, 100);
         Duration stoppedTime = choices.drawDuration(20, 400);
-        return new Fault(
-                "%s runningTime=%s stoppedTime=%s".formatted(node, runningTime, stoppedTime),
-                node.getMachine().startThrottling(runningTime, stoppedTime));
+        Runnable endThrottling = node.getMachine().startThrottling(runningTime, stoppedTime);
+        node.getMachine()
+                .setStealFraction((double) stoppedTime.toNanos()
+                        / runningTime.plus(stoppedTime).toNanos());
+        return new Fault("%s runningTime=%s stoppedTime=%s".formatted(node, runningTime, stoppedTime), () -> {
+            endThrottling.run();
+            node.getMachine().setStealFraction(0);
+        });
     }
 
     private Fault delaySyncs() {
