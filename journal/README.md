@@ -103,6 +103,8 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [The tenfold state on one machine](design/tenfold-state.md)
 - [Separate machines: packets are the bottleneck](design/scale.md)
 - [One tick on separate machines](design/separate-machines.md)
+- [Where the time goes](design/where-time-goes.md)
+- [Leaders avoid steal time](design/leader-placement.md)
 - [Comparing with peers](design/compare.md)
 - [Final measurements](design/final-measurements.md)
 
