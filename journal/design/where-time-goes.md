@@ -6,6 +6,9 @@
    One machine has no network round trip and no packet limit. This needs 40 machines.
 2. Is every saved edit kept when one zone, and then all, lose power under load, and are edits normal within 20 s of the restart?
    On one machine, RocksDB's unsynced writes stay in the page cache. This uses the same 40 machines.
+3. What breaks with the 280 stores and 2,048 partitions that 2 TB need? One machine ran 12 stores with that many partitions, and has no memory for 280.
+   Eight stores share each of 36 machines, and hold a hundredth of the data.
+4. What limits 60,000 players, and does a lock failover then stop no chunk for over 1 s? One machine carries 24,000. This needs about 110 machines.
 
 ## 12,000 players on 40 machines
 

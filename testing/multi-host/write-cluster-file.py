@@ -25,6 +25,7 @@ def main() -> None:
     for role in ROLES:
         parser.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS")
     parser.add_argument("--workers-per-host", type=int, default=1)
+    parser.add_argument("--stores-per-host", type=int, default=1)
     parser.add_argument("--side-chunks", type=int, default=6325)
     parser.add_argument("--partition-count", type=int, default=256)
     parser.add_argument("--base-port", type=int, default=10000)
@@ -32,11 +33,12 @@ def main() -> None:
     arguments = parser.parse_args()
     print(f"format_version: 1\nbase_port: {arguments.base_port}\nhosts:")
     for role in ROLES:
-        nodes_per_host = arguments.workers_per_host if role == "worker" else 1
+        nodes_per_host = {"worker": arguments.workers_per_host, "chunkstore": arguments.stores_per_host}.get(role, 1)
         for host in list_hosts(role, getattr(arguments, role), nodes_per_host, arguments.bind_address):
             print("-", json.dumps(host))
     print(f"world: {{side_chunks: {arguments.side_chunks}, partition_count: {arguments.partition_count}}}")
-    print("lock: {journal_bytes: 1GiB}")
+    # The checker needs every lease and every audit record of the run.
+    print("lock: {journal_bytes: 2GiB}\nchunkstore: {audit_bytes: 4GiB}")
 
 
 if __name__ == "__main__":
