@@ -7,12 +7,20 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How long a change waits for others that can share its socket write. The delay follows the gateway's mean queueing
- * delay: first for distant changes, and under congestion for near ones too. See journal/design/fewer-frames.md.
+ * delay: first for distant changes, and under congestion for near ones too. It also follows the rate of frames, which
+ * shows a high load before any queue forms. See journal/design/fewer-frames.md and journal/design/dense-gateways.md.
  */
 final class FlushDelay {
     /** At this mean queueing delay, that of distant changes starts to grow. It reaches its limit at twice this value. */
     private static final long DISTANT_THRESHOLD_NANOS = Duration.ofMillis(4).toNanos();
 
+    /** These take 0.4 of a core. The delay of distant changes reaches its limit at a tenth more, and then near ones wait. */
+    private static final long FRAMES_PER_SECOND_PER_IO_THREAD = 20_000;
+
+    /** The frame rate adds at most this fraction to the delay of near changes. */
+    private static final int NEAR_GROWTH_DIVISOR = 6;
+
+    private final long targetFramesPerSecond;
     private final long minDelayNanos;
     private final long maxDelayNanos;
     private final Metrics.Gauge nearGauge;
@@ -20,13 +28,14 @@ final class FlushDelay {
     private long nearDelayNanos;
     private long distantDelayNanos;
 
-    FlushDelay(ViewSettings settings, Metrics metrics) {
+    FlushDelay(ViewSettings settings, int ioThreadCount, Metrics metrics) {
+        targetFramesPerSecond = FRAMES_PER_SECOND_PER_IO_THREAD * ioThreadCount;
         nearGauge = metrics.getGauge("gateway_flush_delay_milliseconds", "Current flush delay of near changes");
         distantGauge =
                 metrics.getGauge("gateway_distant_flush_delay_milliseconds", "Current flush delay of distant changes");
         minDelayNanos = settings.flushDelay().toNanos();
         maxDelayNanos = Math.max(minDelayNanos, settings.maxFlushDelay().toNanos());
-        applyQueueDelay(0);
+        applyLoad(0, 0);
     }
 
     long getNearDelayNanos() {
@@ -37,15 +46,23 @@ final class FlushDelay {
         return distantDelayNanos;
     }
 
-    void applyQueueDelay(long meanDelayNanos) {
-        nearDelayNanos = interpolateDelay(meanDelayNanos, LoadMonitor.CONGESTION_THRESHOLD_NANOS);
-        distantDelayNanos = interpolateDelay(meanDelayNanos, DISTANT_THRESHOLD_NANOS);
+    void applyLoad(long meanDelayNanos, long framesPerSecond) {
+        long stepFrames = targetFramesPerSecond / 10;
+        long excessFrames = framesPerSecond - targetFramesPerSecond;
+        long congestionNanos = LoadMonitor.CONGESTION_THRESHOLD_NANOS;
+        long busyNearDelayNanos = Math.min(maxDelayNanos, minDelayNanos + minDelayNanos / NEAR_GROWTH_DIVISOR);
+        nearDelayNanos = Math.max(
+                interpolateDelay(maxDelayNanos, meanDelayNanos - congestionNanos, congestionNanos),
+                interpolateDelay(busyNearDelayNanos, excessFrames - stepFrames, stepFrames));
+        distantDelayNanos = Math.max(
+                interpolateDelay(maxDelayNanos, meanDelayNanos - DISTANT_THRESHOLD_NANOS, DISTANT_THRESHOLD_NANOS),
+                interpolateDelay(maxDelayNanos, excessFrames, stepFrames));
         nearGauge.set(TimeUnit.NANOSECONDS.toMillis(nearDelayNanos));
         distantGauge.set(TimeUnit.NANOSECONDS.toMillis(distantDelayNanos));
     }
 
-    private long interpolateDelay(long meanDelayNanos, long thresholdNanos) {
-        long excessNanos = Math.clamp(meanDelayNanos - thresholdNanos, 0, thresholdNanos);
-        return minDelayNanos + (maxDelayNanos - minDelayNanos) * excessNanos / thresholdNanos;
+    /** Returns {@code minDelayNanos} up to an {@code excess} of 0, and {@code limitNanos} from {@code maxExcess}. */
+    private long interpolateDelay(long limitNanos, long excess, long maxExcess) {
+        return minDelayNanos + (limitNanos - minDelayNanos) * Math.clamp(excess, 0, maxExcess) / maxExcess;
     }
 }

@@ -264,6 +264,7 @@ final class FrameSender implements FlushRequester {
         link.recordOutput(length);
         services.metrics().egressBytes.add(length);
         services.metrics().egressFrames.increment();
+        services.load().recordFrame();
         if (hasReplies) {
             services.load().recordTransportDelay(connection.getTransportDelayNanos());
             connection.sendReply(message, length);

@@ -72,7 +72,7 @@ public final class Gateway implements Server {
             TokenVerifier tokenVerifier) {
         this.placement = placement;
         EventLoop loop = context.loop();
-        var flushDelay = new FlushDelay(settings.views(), context.metrics());
+        var flushDelay = new FlushDelay(settings.views(), settings.ioThreadCount(), context.metrics());
         var directory = new GatewayDirectory(context, settings.redirects());
         var commitClock = new CommitClock();
         var router = new RequestRouter(

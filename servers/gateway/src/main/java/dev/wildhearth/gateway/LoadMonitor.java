@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Measures this gateway's queueing delay: how long a task waits for the event loop, plus the transport's queues. Its
- * minimum, the {@link QueueDelay}, shows overload. Its mean rises earlier, and sets the {@link FlushDelay}.
+ * minimum, the {@link QueueDelay}, shows overload. Its mean rises earlier, and with the rate of frames sets the
+ * {@link FlushDelay}.
  */
 final class LoadMonitor {
     private static final long SAMPLE_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
@@ -39,6 +40,10 @@ final class LoadMonitor {
     /** The longest wait in the transport's queues that was reported since the last sample. */
     private long transportDelayNanos;
 
+    /** The frames to players since the last sample. */
+    private int frameCount;
+
+    private double meanFramesPerSample;
     private long lastDueNanos;
     private long lastSampleDelayNanos;
     private long meanDelayNanos;
@@ -82,6 +87,10 @@ final class LoadMonitor {
         return getGatewayDelayNanos() + workerDelayNanos.getAsLong();
     }
 
+    void recordFrame() {
+        frameCount++;
+    }
+
     void recordTransportDelay(long delayNanos) {
         transportDelayNanos = Math.max(transportDelayNanos, delayNanos);
     }
@@ -103,7 +112,9 @@ final class LoadMonitor {
         meanDelayNanos += (Math.min(lastSampleDelayNanos, MAX_SAMPLE_NANOS) - meanDelayNanos) / MEAN_SAMPLE_COUNT;
         isCongested = meanDelayNanos > (isCongested ? CONGESTION_THRESHOLD_NANOS / 2 : CONGESTION_THRESHOLD_NANOS);
         meanGauge.set(TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
-        flushDelay.applyQueueDelay(meanDelayNanos);
+        meanFramesPerSample += (frameCount - meanFramesPerSample) / MEAN_SAMPLE_COUNT;
+        frameCount = 0;
+        flushDelay.applyLoad(meanDelayNanos, Math.round(meanFramesPerSample * 1e9 / SAMPLE_PERIOD_NANOS));
         transportDelayNanos = 0;
         scheduleSamples(nowNanos);
     }

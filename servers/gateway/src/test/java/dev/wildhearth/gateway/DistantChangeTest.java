@@ -2,13 +2,19 @@ package dev.wildhearth.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.protocol.ClientFrame;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DistantChangeTest {
     /** An update of nearby players would take waiting changes with it. */
-    private final GatewayFixture fixture =
-            new GatewayFixture(1, 1, config -> config.withField("gateway.presence.max_nearby_players", "0"));
+    private final GatewayFixture fixture = new GatewayFixture(
+            1,
+            1,
+            config -> config.withField("gateway.presence.max_nearby_players", "0")
+                    .withField("gateway.io_thread_count", "1"));
 
     private final TestClient viewer = fixture.createClient("1 teleport");
 
@@ -30,6 +36,27 @@ class DistantChangeTest {
         assertThat(measureVisibilityMillis(-3)).isBetween(138, 145);
 
         fixture.runMillis(6000);
+        assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+    }
+
+    @Test
+    void delaysDistantChangesAndThenNearOnesAtHighFrameRate() {
+        List<TestClient> pingers = IntStream.range(100, 160)
+                .mapToObj(playerId -> fixture.createClient(playerId + " admin"))
+                .toList();
+        for (TestClient pinger : pingers) {
+            pinger.hello.setOmitViews(true);
+            pinger.logIn(0);
+        }
+
+        sendPings(pingers.subList(0, 38), 8000);
+        assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+
+        sendPings(pingers, 4000);
+        assertThat(measureVisibilityMillis(3)).isBetween(138, 145);
+        assertThat(measureVisibilityMillis(2)).isBetween(56, 64);
+
+        fixture.runMillis(2000);
         assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
     }
 
@@ -59,6 +86,17 @@ class DistantChangeTest {
         fixture.runWithStalls(100, 100);
 
         assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+    }
+
+    /** Makes the gateway send 500 frames a second to each of {@code pingers}. */
+    private void sendPings(List<TestClient> pingers, int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 2) {
+            for (TestClient pinger : pingers) {
+                pinger.messages.clear();
+                pinger.sendFrame(ClientFrame.newBuilder().setPing(true));
+            }
+            fixture.runMillis(2);
+        }
     }
 
     /** Changes a block of the chunk {@code offsetChunks} from the spawn's, and waits for the next delta. */
