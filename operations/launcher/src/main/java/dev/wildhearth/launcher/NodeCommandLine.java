@@ -75,6 +75,14 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** Huge pages raise the collector's regions to 2 MiB, in which an array of 1 to 4 MiB occupies up to twice its size. */
     private static final int MIN_HUGE_PAGE_HEAP_MIB = 512;
 
+    private static final String TUNABLES_VARIABLE = "GLIBC_TUNABLES";
+
+    /**
+     * Puts the TLS state of a gateway's connections in huge pages, from glibc 2.35. An arena gets them only for its
+     * initial size, which the padding makes its whole size. See journal/design/dense-gateways.md.
+     */
+    private static final String HUGE_PAGE_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";
+
     static NodeCommandLine createForNode(
             ClusterDirectory directory, ClusterConfig config, NodeLocator locator, NodeId nodeId) {
         var machineNodes = new TreeSet<>(config.getNode(nodeId).host().getNodeIds());
@@ -138,6 +146,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         if (shouldPinEventLoops()) {
             command.add("--pin-event-loops");
         }
+        if (shouldAllocateFromHugePages(nodeId)) {
+            command.addAll(0, List.of("env", TUNABLES_VARIABLE + "=" + HUGE_PAGE_TUNABLES));
+        }
         return command;
     }
 
@@ -174,6 +185,13 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                 "-Xms" + heapSize,
                 "-XX:" + (heapMib >= MIN_HUGE_PAGE_HEAP_MIB ? "+" : "-") + "UseTransparentHugePages",
                 "-XX:ShenandoahGuaranteedGCInterval=" + interval.toMillis());
+    }
+
+    private boolean shouldAllocateFromHugePages(NodeId nodeId) {
+        return nodeId.role() == Role.GATEWAY
+                && computeHeapMib(nodeId) >= MIN_HUGE_PAGE_HEAP_MIB
+                && System.getenv(TUNABLES_VARIABLE) == null
+                && isOnPath("env");
     }
 
     private boolean shouldPinEventLoops() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The heap sizes that docs/configuration.md specifies under {@code jvm.memory_limit_bytes}. */
@@ -116,6 +117,21 @@ class NodeCommandLineTest {
                                 .toList()
                                 .getLast())
                 .containsExactly("-XX:ConcGCThreads=1", "-XX:ConcGCThreads=4");
+    }
+
+    @Test
+    @DisabledIfEnvironmentVariable(named = "GLIBC_TUNABLES", matches = ".*")
+    void givesHugePagesToNativeMemoryOfLargeGatewayOnly() {
+        assertThat(Stream.of(2000, 4050))
+                .map(budgetMib ->
+                        new JvmSettings((long) budgetMib << 20, "", JvmSettings.Collector.SHENANDOAH, true, Map.of()))
+                .map(settings -> new NodeCommandLine(directory, settings, ONE_NODE_PER_ROLE))
+                .map(commandLine -> ONE_NODE_PER_ROLE.stream()
+                        .filter(nodeId ->
+                                commandLine.createCommand(nodeId).get(1).contains("malloc.hugetlb=1"))
+                        .map(NodeId::role)
+                        .toList())
+                .containsExactly(List.of(), List.of(Role.GATEWAY));
     }
 
     @Test
