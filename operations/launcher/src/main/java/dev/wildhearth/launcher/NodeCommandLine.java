@@ -50,6 +50,12 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On saturated cores, fewer threads fall behind, and the collector then stops the node for seconds. */
     private static final long HEAP_MIB_PER_COLLECTOR_THREAD = 768;
 
+    /**
+     * With this much memory, a collector has time to yield to event loops. One of normal priority takes half of a CPU
+     * from a loop that needs more. See journal/design/dense-gateways.md.
+     */
+    private static final long MIN_MIB_PER_NODE_FOR_SLOW_CYCLES = 1024;
+
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 5;
 
@@ -110,6 +116,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         }
         command.add("-XX:ParallelGCThreads=" + collectorThreadCount);
         command.addAll(BackgroundThreads.getJvmOptions());
+        if (computeBudgetMib() >= MIN_MIB_PER_NODE_FOR_SLOW_CYCLES * machineNodes.size()) {
+            command.add(BackgroundThreads.COLLECTOR_OPTION);
+        }
         if (isGateway || nodeId.role() == Role.CHUNKSTORE) {
             // These carry the full load only once they are compiled, so a backlog grows while their compilers wait.
             command.add("-XX:CompilerThreadPriority=0");
@@ -207,7 +216,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return machineNodes.stream().filter(node -> node.role() == Role.WORKER).count() > 4;
     }
 
-    long computeHeapMib(NodeId nodeId) {
+    private long computeBudgetMib() {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long limitMib = (settings.memoryLimitBytes() > 0 ? settings.memoryLimitBytes() : machineBytes) >> 20;
@@ -216,9 +225,13 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                     "too little memory for this machine's nodes; see jvm.memory_limit_bytes: limit_mib=%d node_count=%d min_mib_per_node=%d"
                             .formatted(limitMib, machineNodes.size(), MIN_MIB_PER_NODE));
         }
-        double budgetMib = settings.memoryLimitBytes() > 0
+        return settings.memoryLimitBytes() > 0
                 ? limitMib
                 : computeDefaultBudgetMib(limitMib, settings.countCores(), machineNodes.size());
+    }
+
+    long computeHeapMib(NodeId nodeId) {
+        long budgetMib = computeBudgetMib();
         double heapFraction = hasManyWorkers() ? MANY_WORKERS_HEAP_FRACTION : HEAP_FRACTION;
         double totalHeapMib = Math.max(
                 MIN_HEAP_FRACTION * budgetMib, heapFraction * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));

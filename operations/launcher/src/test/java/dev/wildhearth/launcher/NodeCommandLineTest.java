@@ -135,6 +135,17 @@ class NodeCommandLineTest {
     }
 
     @Test
+    void lowersCollectorPriorityFromOneGibPerNode() {
+        assertThat(Stream.of(5119, 5120))
+                .map(budgetMib ->
+                        new JvmSettings((long) budgetMib << 20, "", JvmSettings.Collector.SHENANDOAH, true, Map.of()))
+                .map(settings -> new NodeCommandLine(directory, settings, ONE_NODE_PER_ROLE)
+                        .createCommand(ONE_NODE_PER_ROLE.getFirst())
+                        .contains("-XX:JavaPriority9_To_OSPriority=5"))
+                .containsExactly(false, true);
+    }
+
+    @Test
     void reducesInliningOnlyForMoreThanFourWorkersOnCrowdedMachine() {
         assertThat(findInliningOption("0-7", createNodeIds(Role.WORKER, 5))).isEqualTo("-XX:FreqInlineSize=35");
         assertThat(findInliningOption("0-3", createNodeIds(Role.WORKER, 4))).isEqualTo("-XX:FreqInlineSize=100");

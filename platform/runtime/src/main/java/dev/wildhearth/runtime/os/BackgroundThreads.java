@@ -5,6 +5,9 @@ import java.util.concurrent.ThreadFactory;
 
 /** Threads that a waking event loop preempts. Only latency depends on their priority. See journal/design/scheduling.md. */
 public final class BackgroundThreads {
+    /** After {@link #getJvmOptions}, makes the collector's threads background threads too. */
+    public static final String COLLECTOR_OPTION = "-XX:JavaPriority9_To_OSPriority=5";
+
     private BackgroundThreads() {}
 
     /** Returns a factory of daemon threads. Their priority has an effect only with {@link #getJvmOptions}. */
