@@ -135,6 +135,7 @@ record ComputedValues(FormatDescription description) {
         var entry = new CacheEntry(
                 new Partition(0, PartitionHeader.createInitial(WORLD), GenerationState.NONE), resource.getId());
         entry.setResource(resource);
+        entry.setTerrain(resource instanceof Chunk ? image.terrain() : null);
         ReadDigest digest = ReadHasher.hashImage(entry, image, 0, true);
         description.addValue(name + "-read-hash", digest.exactHash().orElseThrow());
         description.addValue(
