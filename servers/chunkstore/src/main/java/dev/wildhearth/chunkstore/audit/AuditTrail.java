@@ -20,10 +20,16 @@ public final class AuditTrail {
      *
      * @param breakPosition the last position whose changes are not in the trail, or 0
      * @param clockMillis the retention clock
+     * @param timeIndex may end before the chains, if an earlier format has written them
      */
     public record Summary(
-            AuditChain.Summary playerChain, AuditChain.Summary machineChain, long breakPosition, long clockMillis) {
-        public static final Summary EMPTY = new Summary(AuditChain.Summary.EMPTY, AuditChain.Summary.EMPTY, 0, 0);
+            AuditChain.Summary playerChain,
+            AuditChain.Summary machineChain,
+            long breakPosition,
+            long clockMillis,
+            TimeIndex timeIndex) {
+        public static final Summary EMPTY =
+                new Summary(AuditChain.Summary.EMPTY, AuditChain.Summary.EMPTY, 0, 0, TimeIndex.EMPTY);
 
         /**
          * Converts a summary of store format 3 or earlier, whose segments have Unix times. The clock continues from the
@@ -36,7 +42,7 @@ public final class AuditTrail {
                     .mapToLong(segments -> segments.getLast().lastMillis())
                     .min()
                     .orElse(0);
-            return new Summary(playerChain, machineChain, breakPosition, clockMillis);
+            return new Summary(playerChain, machineChain, breakPosition, clockMillis, TimeIndex.EMPTY);
         }
 
         AuditChain.Summary getChain(Table table) {
@@ -52,11 +58,20 @@ public final class AuditTrail {
     final AuditChain machineChain;
     private long breakPosition;
     private long unflushedClockMillis;
+    private TimeIndex timeIndex;
+
+    /** The latest time of the records that {@link #timeIndex} lacks. */
+    private long unindexedMaxMillis = Long.MIN_VALUE;
+
+    private long lastRecordPosition;
 
     public AuditTrail(int partition, Summary summary) {
         playerChain = new AuditChain(Table.AUDIT, partition, summary.playerChain(), summary.clockMillis());
         machineChain = new AuditChain(Table.MACHINE_AUDIT, partition, summary.machineChain(), summary.clockMillis());
         breakPosition = summary.breakPosition();
+        lastRecordPosition = Math.max(
+                summary.playerChain().getLastPosition(), summary.machineChain().getLastPosition());
+        timeIndex = summary.timeIndex().withRange(lastRecordPosition, TimeIndex.UNKNOWN_MILLIS);
     }
 
     /** Prevents any replay across {@code position}, at which the partition changed without a record. */
@@ -66,6 +81,8 @@ public final class AuditTrail {
 
     /** Returns the number of bytes appended. */
     public long appendRecord(AuditRecord record, List<DeltaOutline> deltas) {
+        lastRecordPosition = record.position();
+        unindexedMaxMillis = Math.max(unindexedMaxMillis, record.wallClockMillis());
         RecordParts parts = RecordParts.splitDeltas(record.deltas(), deltas);
         return appendPart(playerChain, record, parts.playerPart())
                 + appendPart(machineChain, record, parts.machinePart());
@@ -103,11 +120,14 @@ public final class AuditTrail {
     /** Moves the unflushed blocks and deletions to {@code changes}, and returns the summary that holds after them. */
     public Summary drainChanges(List<RowChange> changes) {
         unflushedClockMillis = 0;
+        timeIndex = timeIndex.withRange(lastRecordPosition, unindexedMaxMillis);
+        unindexedMaxMillis = Long.MIN_VALUE;
         return new Summary(
                 playerChain.drainChanges(changes),
                 machineChain.drainChanges(changes),
                 breakPosition,
-                playerChain.getClockMillis());
+                playerChain.getClockMillis(),
+                timeIndex);
     }
 
     private static long appendPart(AuditChain chain, AuditRecord record, byte[] part) {

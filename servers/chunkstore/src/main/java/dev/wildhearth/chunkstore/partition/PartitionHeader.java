@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore.partition;
 
 import dev.wildhearth.chunkstore.audit.AuditChain;
 import dev.wildhearth.chunkstore.audit.AuditTrail;
+import dev.wildhearth.chunkstore.audit.TimeIndex;
 import dev.wildhearth.chunkstore.storage.CheckedRowCodec;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -16,6 +17,7 @@ public record PartitionHeader(long position, AuditTrail.Summary audit) {
             new CheckedRowCodec<>(Codec.of(Codecs.derive(PartitionHeader.class)::write, PartitionHeader::read));
 
     private static final Codec<AuditChain.Summary> CHAIN_CODEC = Codecs.derive(AuditChain.Summary.class);
+    private static final Codec<TimeIndex> TIME_INDEX_CODEC = Codecs.derive(TimeIndex.class);
 
     public static PartitionHeader createInitial(WorldSettings world) {
         return new PartitionHeader(world.getInitialCounter(), AuditTrail.Summary.EMPTY);
@@ -32,7 +34,8 @@ public record PartitionHeader(long position, AuditTrail.Summary audit) {
         AuditChain.Summary machineChain = reader.hasRemaining() ? CHAIN_CODEC.read(reader) : AuditChain.Summary.EMPTY;
         long breakPosition = reader.hasRemaining() ? reader.readLong() : 0;
         AuditTrail.Summary audit = reader.hasRemaining()
-                ? new AuditTrail.Summary(playerChain, machineChain, breakPosition, reader.readLong())
+                ? new AuditTrail.Summary(
+                        playerChain, machineChain, breakPosition, reader.readLong(), TIME_INDEX_CODEC.read(reader))
                 : AuditTrail.Summary.createFromUnixTimes(playerChain, machineChain, breakPosition);
         return new PartitionHeader(position, audit);
     }

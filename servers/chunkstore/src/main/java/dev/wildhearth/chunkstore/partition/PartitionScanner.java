@@ -65,9 +65,16 @@ public record PartitionScanner(RowReader rows, int partition) {
             throws IOException {
         AuditReader reader = openAuditTrail(omittedRanges).orElseThrow();
         int maxBytes = query.afterPosition() >= query.endPosition() ? 1 : PAGE_BYTES;
+        long afterPosition = query.findScanPosition();
+        // The index of records from a peer is that peer's, so it has no vote while they have none.
+        if (omittedRanges.isEmpty() && afterPosition < query.endPosition()) {
+            afterPosition = Math.min(
+                    query.endPosition(),
+                    reader.summary().timeIndex().skipEarlierRecords(afterPosition, query.startMillis()));
+        }
         AuditReader.Page page = query.filter().includesChunks()
-                ? reader.readRecords(query.findScanPosition(), maxBytes)
-                : reader.readChain(Table.AUDIT, query.findScanPosition(), maxBytes);
+                ? reader.readRecords(afterPosition, maxBytes)
+                : reader.readChain(Table.AUDIT, afterPosition, maxBytes);
         return createAuditPage(reader, query, page, page.missingPosition());
     }
 

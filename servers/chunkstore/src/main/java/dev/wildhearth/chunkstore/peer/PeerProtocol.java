@@ -15,7 +15,7 @@ import java.util.List;
 /** Requests between chunk stores. Each gets one response, in order. */
 public final class PeerProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-peer", 7, Request.class, Response.class, Role.CHUNKSTORE);
+            Protocol.of("store-peer", 8, Request.class, Response.class, Role.CHUNKSTORE);
 
     private PeerProtocol() {}
 
