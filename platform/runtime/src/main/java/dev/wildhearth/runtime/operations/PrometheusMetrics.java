@@ -1,6 +1,7 @@
 package dev.wildhearth.runtime.operations;
 
 import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.transport.StealTime;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.runtime.operations.StealTime;
 import dev.wildhearth.runtime.os.AffinityGroup;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.os.NodeThreads;

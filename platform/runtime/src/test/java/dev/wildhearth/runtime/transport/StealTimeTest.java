@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.operations;
+package dev.wildhearth.runtime.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.operations;
+package dev.wildhearth.runtime.transport;
 
 import java.io.BufferedReader;
 import java.io.IOException;
