@@ -7,6 +7,7 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.os.BackgroundThreads;
+import dev.wildhearth.runtime.os.OptimizingCompiler;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -119,10 +120,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         if (computeBudgetMib() >= MIN_MIB_PER_NODE_FOR_SLOW_CYCLES * machineNodes.size()) {
             command.add(BackgroundThreads.COLLECTOR_OPTION);
         }
-        if (isGateway || nodeId.role() == Role.CHUNKSTORE) {
-            // These carry the full load only once they are compiled, so a backlog grows while their compilers wait.
-            command.add("-XX:CompilerThreadPriority=0");
-        }
+        command.addAll(OptimizingCompiler.JVM_OPTIONS);
         if (nodeId.role() == Role.WORKER) {
             // A worker rejects the edit whose rule has exhausted the heap, and then replaces its own process.
             command.add("-XX:-ExitOnOutOfMemoryError");

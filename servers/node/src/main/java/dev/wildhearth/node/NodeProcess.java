@@ -14,6 +14,7 @@ import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.runtime.os.HeapReservation;
 import dev.wildhearth.runtime.os.LoopPinner;
 import dev.wildhearth.runtime.os.NodeThreads;
+import dev.wildhearth.runtime.os.OptimizingCompiler;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class NodeProcess {
         // The lock is held until the process exits, because any thread may still be writing.
         var _ = directory.lockDataDirectory(nodeId);
         Logging.startNodeLogging(directory.getLogFile(nodeId), !flags.contains("--quiet"));
+        OptimizingCompiler.lowerPriority();
         ClusterConfig config = replacement.hasReplacedProcess()
                 ? waitForValidConfig(directory, nodeId, replacement)
                 : loadConfig(directory, nodeId);

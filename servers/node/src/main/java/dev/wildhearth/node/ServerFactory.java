@@ -18,8 +18,6 @@ import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
@@ -31,7 +29,7 @@ record ServerFactory(
         FileMonitor fileMonitor,
         ProcessReplacement replacement) {
     /** Must be called on the node's event loop. */
-    Server createServer() throws IOException, ExecutionException, InterruptedException {
+    Server createServer() throws IOException {
         new HeapCheck(config, context.nodeId()).requireFitInProcess(settings);
         var directoryCheck = new DataDirectoryCheck(directory, context.nodeId(), settings.world());
         directoryCheck.requireOwnDirectory();
@@ -64,16 +62,14 @@ record ServerFactory(
         return assembly.createWorker(settings.worker(), ruleSource.getInitialRules(), ruleSource);
     }
 
-    private Server createChunkStore(ServerAssembly assembly)
-            throws IOException, ExecutionException, InterruptedException {
-        // RocksDB's flush and compaction threads inherit the priority of the thread that opens it. Its own option sets
-        // a nice value of 19, at which a busy machine would stall writes.
-        var rows = new FutureTask<>(() -> new RocksRowStore(
+    private Server createChunkStore(ServerAssembly assembly) throws IOException {
+        var rows = new RocksRowStore(
                 directory.getDataDirectory(context.nodeId()),
                 settings.world().partitionCount(),
-                settings.chunkstore().databaseMemoryBytes()));
-        BackgroundThreads.startThread("store-open", rows);
-        return assembly.createChunkStore(settings.chunkstore(), rows.get());
+                settings.chunkstore().databaseMemoryBytes());
+        // RocksDB's own option sets a nice value of 19, at which a busy machine would stall writes.
+        BackgroundThreads.lowerNativePriority("rocksdb:", BackgroundThreads.NICE_VALUE);
+        return assembly.createChunkStore(settings.chunkstore(), rows);
     }
 
     private Server createGateway(ServerAssembly assembly) throws IOException {

@@ -1,12 +1,16 @@
 package dev.wildhearth.runtime.os;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
+import org.slf4j.LoggerFactory;
 
 /** Threads that a waking event loop preempts. Only latency depends on their priority. See journal/design/scheduling.md. */
 public final class BackgroundThreads {
     /** After {@link #getJvmOptions}, makes the collector's threads background threads too. */
     public static final String COLLECTOR_OPTION = "-XX:JavaPriority9_To_OSPriority=5";
+
+    public static final int NICE_VALUE = 5;
 
     private BackgroundThreads() {}
 
@@ -33,6 +37,21 @@ public final class BackgroundThreads {
 
     public static void startThread(String name, Runnable task) {
         createFactory(name).newThread(task).start();
+    }
+
+    /** On Linux, sets the nice value of the running threads whose kernel names start with {@code namePrefix}. */
+    public static void lowerNativePriority(String namePrefix, int niceValue) {
+        if (!LinuxScheduler.IS_AVAILABLE) {
+            return;
+        }
+        try {
+            for (int threadId : LinuxScheduler.findThreadIds(namePrefix)) {
+                LinuxScheduler.setNiceValue(threadId, niceValue);
+            }
+        } catch (IOException e) {
+            // The process may already have a higher nice value, which only a privilege could lower.
+            LoggerFactory.getLogger(BackgroundThreads.class).debug("threads keep their priority: name_prefix={}", namePrefix, e);
+        }
     }
 
     /**

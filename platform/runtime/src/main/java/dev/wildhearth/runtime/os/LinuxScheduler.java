@@ -27,6 +27,7 @@ final class LinuxScheduler {
 
     private static final long NANOS_PER_TICK = 10_000_000;
     private static final int MASK_WORD_COUNT = 64;
+    private static final int PRIO_PROCESS = 0;
     /** Counted in a thread's stat file from the field after the name. */
     private static final int PROCESSOR_FIELD_INDEX = 36;
 
@@ -45,11 +46,37 @@ final class LinuxScheduler {
         }
     }
 
-    List<Integer> listThreadIds() throws IOException {
+    static List<Integer> listThreadIds() throws IOException {
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             return threads.map(thread -> Integer.parseInt(String.valueOf(thread.getFileName())))
                     .toList();
         }
+    }
+
+    /** Omits threads that exit meanwhile. */
+    static List<Integer> findThreadIds(String namePrefix) throws IOException {
+        return listThreadIds().stream()
+                .filter(threadId -> {
+                    try {
+                        return readThreadFile(threadId, "comm").startsWith(namePrefix);
+                    } catch (IOException _) {
+                        return false;
+                    }
+                })
+                .toList();
+    }
+
+    static void setNiceValue(int threadId, int niceValue) throws IOException {
+        try {
+            MethodHandle setPriority =
+                    CLibrary.linkFunction("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+            if ((int) setPriority.invoke(PRIO_PROCESS, threadId, niceValue) == 0) {
+                return;
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call the C library", e);
+        }
+        throw new IOException("setpriority was refused: threadId=%d niceValue=%d".formatted(threadId, niceValue));
     }
 
     /** Returns, by CPU, the time that an event loop could have had at once: nice, idle and I/O wait. */

@@ -68,7 +68,7 @@ public final class LoopPinner {
                 threadIds.forEach(threadId -> pinnedCpusByThreadId.put(threadId, cpu));
             }
         }
-        List<Integer> threadIds = scheduler.listThreadIds();
+        List<Integer> threadIds = LinuxScheduler.listThreadIds();
         affinitiesByThreadId.keySet().retainAll(threadIds);
         // The other threads are included, because one that a pinned thread starts inherits its affinity.
         for (int threadId : threadIds) {

@@ -43,7 +43,7 @@ class BackgroundThreadsTest {
         }
     }
 
-    private static int readNiceValue(Path threadDirectory) throws IOException {
+    static int readNiceValue(Path threadDirectory) throws IOException {
         String status = Files.readString(threadDirectory.resolve("stat"));
         return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
     }
