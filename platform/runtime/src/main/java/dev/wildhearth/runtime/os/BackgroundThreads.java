@@ -25,14 +25,10 @@ public final class BackgroundThreads {
         return task -> NodeThreads.registerThread(factory.newThread(task));
     }
 
-    /** Returns a factory of the threads of {@code factory}, with the priority of background threads. */
+    /** Makes the calling thread a background thread. An unprivileged process cannot undo that. */
     @SuppressWarnings("ThreadPriorityCheck")
-    public static ThreadFactory lowerPriority(ThreadFactory factory) {
-        return task -> {
-            Thread thread = factory.newThread(task);
-            thread.setPriority(Thread.MIN_PRIORITY);
-            return thread;
-        };
+    public static void lowerOwnPriority() {
+        Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
     }
 
     public static void startThread(String name, Runnable task) {
@@ -50,7 +46,8 @@ public final class BackgroundThreads {
             }
         } catch (IOException e) {
             // The process may already have a higher nice value, which only a privilege could lower.
-            LoggerFactory.getLogger(BackgroundThreads.class).debug("threads keep their priority: name_prefix={}", namePrefix, e);
+            LoggerFactory.getLogger(BackgroundThreads.class)
+                    .debug("threads keep their priority: name_prefix={}", namePrefix, e);
         }
     }
 

@@ -46,6 +46,11 @@ public final class HandshakeLimit {
         return true;
     }
 
+    /** Returns whether new players wait in the login queue. */
+    public synchronized boolean isLimiting() {
+        return isLimiting;
+    }
+
     /** Records that a handshake's client resumes or moves here, so that the limit does not slow such clients. */
     public synchronized void recordResumption() {
         permitCount += PERMITS_PER_RESUMPTION;

@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.websocket;
 
 import dev.wildhearth.gateway.RoundRobinQueue;
 import dev.wildhearth.gateway.admission.HandshakeLimit;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -36,6 +37,7 @@ final class HandshakeScheduler {
     private final ChannelInitializer<Channel> initializer;
     private final RoundRobinQueue<Channel> queue = new RoundRobinQueue<>();
     private boolean isScheduled;
+    private boolean hasLowPriority;
     private int reportedCount;
 
     /** {@code initializer} adds a channel's handlers, before its first read. It may close the channel. */
@@ -66,6 +68,12 @@ final class HandshakeScheduler {
 
     private void startHandshakes() {
         isScheduled = false;
+        // Until new players wait, the handshakes are those of players who resume after a restart, and whose edits wait
+        // too.
+        if (!hasLowPriority && limit.isLimiting()) {
+            hasLowPriority = true;
+            BackgroundThreads.lowerOwnPriority();
+        }
         for (int count = 0; count < STARTS_PER_ITERATION && queue.getElementCount() > 0; count++) {
             if (!limit.tryStartHandshake(System.nanoTime())) {
                 scheduleHandshakes(LIMIT_POLL_INTERVAL);

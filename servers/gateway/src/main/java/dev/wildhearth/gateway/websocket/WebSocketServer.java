@@ -9,7 +9,6 @@ import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.AffinityGroup;
-import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.os.NodeThreads;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.PacedIoHandler;
@@ -122,7 +121,7 @@ public final class WebSocketServer implements Closeable {
         ioThreads.forEach(ioThread -> bridges.add(new ThreadBridge((io.netty.channel.EventLoop) ioThread, logicLoop)));
         handshakeThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
-                BackgroundThreads.lowerPriority(NodeThreads.createFactory("player-handshake")),
+                NodeThreads.createFactory("player-handshake"),
                 NativeTransport.createIoHandlerFactory());
         handshakeThreads.forEach(thread -> schedulersByThread.put(
                 thread, new HandshakeScheduler(thread, handshakeLimit, createInitializer(this::initializeChannel))));
