@@ -89,6 +89,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Slow nodes](design/slow-nodes.md)
 - [New processes under full load](design/warm-up.md)
 - [Restarts by the queueing delay, and default heaps](design/restarts.md)
+- [Deferring the optimizing compiler](design/deferred-optimization.md)
 - [Documented exceptions of latency and overload](design/exceptions-overload.md)
 
 ### Cost and scale
