@@ -7,6 +7,7 @@ import dev.wildhearth.chunkstore.StoreCluster.Store;
 import dev.wildhearth.chunkstore.audit.AuditBlock;
 import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.integrity.ComparisonService;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
@@ -83,6 +84,23 @@ class MajorityAuditTest {
         StoreAdminProtocol.AuditPage changes = readChanges();
         assertThat(changes.records()).map(MajorityAuditTest::encodeRecord).isEqualTo(expectedRecords);
         assertThat(changes.trimmedPosition()).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWrongBlocks")
+    void routineComparisonRepairsOnlyWrongRecords(WrongBlock kind, int storeIndex) throws IOException {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+        writeWrongBlock(cluster.stores.get(storeIndex), kind);
+
+        cluster.stores.getFirst().node.getClock().stepWallClock(ComparisonService.INTERVAL);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        for (Store store : cluster.stores.subList(0, 3)) {
+            assertThat(readAuditStatus(store)).isEqualTo(AuditStatus.CONFIRMED);
+        }
+        cluster.stores.get((storeIndex + 1) % 3).node.crash();
+        assertThat(scanRecords()).isEqualTo(expectedRecords);
     }
 
     @Test

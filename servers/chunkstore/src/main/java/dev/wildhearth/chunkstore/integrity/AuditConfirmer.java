@@ -12,12 +12,14 @@ import dev.wildhearth.chunkstore.peer.PeerProtocol;
 import dev.wildhearth.chunkstore.peer.PeerService;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Storage;
+import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ import org.slf4j.LoggerFactory;
  * Compares the audit records that copies have fetched from a peer with those of all peers. A record, or its absence, is
  * confirmed if two confirmed copies agree with it, or all peers do and none has disputed it. Once all peers have answered,
  * any other is disputed. A record, or a link between blocks, that two confirmed copies outvote is first corrected.
+ *
+ * <p>After a routine comparison, the copy's own records are checked too. A page that two confirmed copies outvote becomes
+ * pending, and is then corrected like a fetched one.
  */
 public final class AuditConfirmer implements PartitionTable.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(AuditConfirmer.class);
@@ -112,13 +117,16 @@ public final class AuditConfirmer implements PartitionTable.Listener {
         private long lastProgressNanos = nextPassNanos;
         private long recheckDelayNanos = MIN_RECHECK_DELAY_NANOS;
 
+        /** By table: the position up to which routine checks have read since the copy was opened. */
+        private final Map<Table, Long> checkedPositions = new EnumMap<>(Table.class);
+
         Job(Partition partition) {
             this.partition = partition;
         }
 
         boolean isDue() {
             long nowNanos = context.getLoop().getMonotonicNanos();
-            return !partition.auditStatus.ranges().isEmpty()
+            return (!partition.auditStatus.ranges().isEmpty() || partition.auditCheckPosition > 0)
                     && remainingRanges.isEmpty()
                     && partition.hasVote()
                     && !partition.isSuperseded
@@ -126,13 +134,35 @@ public final class AuditConfirmer implements PartitionTable.Listener {
         }
 
         void startPass() {
+            if (partition.auditStatus.ranges().isEmpty()) {
+                addRoutineRanges();
+            } else {
+                addUnconfirmedRanges();
+            }
+            if (!remainingRanges.isEmpty()) {
+                activeJobCount++;
+                readPage();
+            }
+        }
+
+        /** A check that fails continues after the next routine comparison. */
+        private void addRoutineRanges() {
+            for (Table table : List.of(Table.AUDIT, Table.MACHINE_AUDIT)) {
+                long checkedPosition = checkedPositions.getOrDefault(table, 0L);
+                if (checkedPosition < partition.auditCheckPosition) {
+                    remainingRanges.add(
+                            new Range(table, checkedPosition, partition.auditCheckPosition, State.CONFIRMED));
+                }
+            }
+            partition.auditCheckPosition = 0;
+        }
+
+        private void addUnconfirmedRanges() {
             boolean isRecheck = !partition.hasPendingAuditRecords();
             recheckDelayNanos = isRecheck
                     ? Math.min(2 * recheckDelayNanos, ComparisonService.INTERVAL.toNanos())
                     : MIN_RECHECK_DELAY_NANOS;
             remainingRanges.addAll(partition.auditStatus.listRanges(isRecheck ? State.DISPUTED : State.PENDING));
-            activeJobCount++;
-            readPage();
         }
 
         private void readPage() {
@@ -170,8 +200,28 @@ public final class AuditConfirmer implements PartitionTable.Listener {
             });
         }
 
+        /** Ends a page of a routine check. Only records that are outvoted lose their vote, and no merely disputed one. */
+        void finishRoutinePage(PageVote vote, long endPosition, boolean isOutvoted) {
+            if (isOutdated(vote)) {
+                finishPass();
+                return;
+            }
+            Range range = remainingRanges.remove();
+            checkedPositions.put(range.table(), endPosition);
+            if (isOutvoted) {
+                var pendingRange = new Range(range.table(), range.afterPosition(), endPosition, State.PENDING);
+                LOGGER.warn("Two peers contradict audit records: partition={} range={}", partition.index, pendingRange);
+                setStatus(partition.auditStatus.withRange(pendingRange));
+                // The check continues once that range is confirmed.
+                partition.auditCheckPosition = Math.max(partition.auditCheckPosition, range.endPosition());
+                finishPass();
+            } else {
+                continuePass(range, endPosition);
+            }
+        }
+
         void finishPage(PageVote vote, long endPosition, long[] disputedPositions) {
-            if (partition.isClosed() || partition.isSuperseded || !partition.auditStatus.equals(vote.initialStatus)) {
+            if (isOutdated(vote)) {
                 finishPass();
                 return;
             }
@@ -196,6 +246,15 @@ public final class AuditConfirmer implements PartitionTable.Listener {
                             disputedRange);
                 }
             }
+            setStatus(status);
+            continuePass(range, endPosition);
+        }
+
+        private boolean isOutdated(PageVote vote) {
+            return partition.isClosed() || partition.isSuperseded || !partition.auditStatus.equals(vote.initialStatus);
+        }
+
+        private void setStatus(AuditStatus status) {
             if (!status.equals(partition.auditStatus)) {
                 partition.auditStatus = status;
                 RowChange change = status.toChange(partition.index);
@@ -204,6 +263,9 @@ public final class AuditConfirmer implements PartitionTable.Listener {
                         .submitCommand(
                                 rows -> rows.writeChanges(List.of(change)), () -> partition.auditStatusWriteCount--);
             }
+        }
+
+        private void continuePass(Range range, long endPosition) {
             if (endPosition < range.endPosition()) {
                 remainingRanges.addFirst(range.withPositions(endPosition, range.endPosition()));
             }
@@ -295,10 +357,14 @@ public final class AuditConfirmer implements PartitionTable.Listener {
                         .toArray();
                 if (hasAllPages || (disputedPositions.length == 0 && !hasOwnGap())) {
                     isFinished = true;
+                    Optional<AuditCorrector.Request> correction = findCorrection(disputedPositions)
+                            .or(() -> findBlockCorrection(disputedPositions, endPosition));
+                    if (range.state() == State.CONFIRMED) {
+                        job.finishRoutinePage(this, endPosition, correction.isPresent());
+                        return;
+                    }
                     Runnable finishPage = () -> job.finishPage(this, endPosition, disputedPositions);
-                    findCorrection(disputedPositions)
-                            .or(() -> findBlockCorrection(disputedPositions, endPosition))
-                            .ifPresentOrElse(request -> job.correctPage(request, range, finishPage), finishPage);
+                    correction.ifPresentOrElse(request -> job.correctPage(request, range, finishPage), finishPage);
                     return;
                 }
             }

@@ -93,6 +93,10 @@ public final class CopyTrust implements PartitionTable.Listener {
         long position = round.markerPosition();
         switch (assessment) {
             case MATCHED -> {
+                if (round.isRoutine()) {
+                    // Every copy has flushed the records below the marker.
+                    partition.auditCheckPosition = position - 1;
+                }
                 setStatus(partition, createVerifiedStatus(partition.status.branchPosition(), position), false);
                 if (partition.history.isStopped() && partition.conflicts.isEmpty()) {
                     reportAssessment(partition, position, Optional.empty());

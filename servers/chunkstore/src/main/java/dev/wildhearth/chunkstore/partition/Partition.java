@@ -39,6 +39,9 @@ public final class Partition {
     /** Whether {@link AuditConfirmer} has timed out on the next pending records, because a peer is down or lags. */
     public boolean isAuditComparisonStalled;
 
+    /** The position before the marker of a routine comparison, until {@link AuditConfirmer} starts to check the trail up to it; or 0. */
+    public long auditCheckPosition;
+
     /** The results of {@link AuditConfirmer} that are in {@link #auditStatus}, but not durable yet. */
     public int auditStatusWriteCount;
 
