@@ -28,7 +28,8 @@ final class LinuxScheduler {
     private static final long NANOS_PER_TICK = 10_000_000;
     private static final int MASK_WORD_COUNT = 64;
     private static final int PRIO_PROCESS = 0;
-    /** Counted in a thread's stat file from the field after the name. */
+    // Counted in a thread's stat file from the field after the name.
+    private static final int NICE_FIELD_INDEX = 16;
     private static final int PROCESSOR_FIELD_INDEX = 36;
 
     private static final FunctionDescriptor AFFINITY_DESCRIPTOR =
@@ -97,8 +98,16 @@ final class LinuxScheduler {
     }
 
     int readLastCpu(int threadId) throws IOException {
+        return readStatField(threadId, PROCESSOR_FIELD_INDEX);
+    }
+
+    static int readNiceValue(int threadId) throws IOException {
+        return readStatField(threadId, NICE_FIELD_INDEX);
+    }
+
+    private static int readStatField(int threadId, int fieldIndex) throws IOException {
         String status = readThreadFile(threadId, "stat");
-        return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[PROCESSOR_FIELD_INDEX]);
+        return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[fieldIndex]);
     }
 
     BitSet getAffinity(int threadId) throws IOException {

@@ -28,6 +28,9 @@ public final class LoopPinner {
     /** A tenth of the default, and longer than most iterations of a loop. See journal/design/pacing.md. */
     private static final Duration SHORT_TIME_SLICE = Duration.ofNanos(300_000);
 
+    /** Three times the normal weight, so three quarters of a CPU beside one busy thread. */
+    private static final int RAISED_NICE_VALUE = -5;
+
     private final boolean hasShortSlices;
     private final Set<Integer> shortSliceThreadIds = new HashSet<>();
     private final LinuxScheduler scheduler = new LinuxScheduler();
@@ -46,6 +49,22 @@ public final class LoopPinner {
     public static void startPinning(boolean hasShortSlices) {
         if (LinuxScheduler.IS_AVAILABLE) {
             NodeThreads.startDaemon("loop-pinner", () -> new LoopPinner(hasShortSlices).runSamples());
+        }
+    }
+
+    /**
+     * Gives the calling event loop a larger share of its CPU. Returns false if the process may not raise priorities. See
+     * journal/design/dense-gateways.md.
+     */
+    public static boolean tryRaiseCurrentPriority() {
+        if (!LinuxScheduler.IS_AVAILABLE) {
+            return false;
+        }
+        try {
+            LinuxScheduler.setNiceValue(LinuxScheduler.getCurrentThreadId(), RAISED_NICE_VALUE);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

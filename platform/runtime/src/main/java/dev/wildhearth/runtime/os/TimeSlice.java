@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -19,6 +20,7 @@ public final class TimeSlice {
 
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int FLAGS_OFFSET = 8;
+    private static final int NICE_OFFSET = 16;
     private static final int RUNTIME_OFFSET = 24;
     /** Threads that the caller starts get the default slice. */
     private static final long RESET_ON_FORK_FLAG = 1;
@@ -27,10 +29,10 @@ public final class TimeSlice {
 
     /** Sets the slice of the calling thread, which needs no privilege. Returns whether the system accepted the request. */
     public static boolean trySetDuration(Duration slice) {
-        return trySetDuration(0, slice);
+        return LinuxScheduler.IS_AVAILABLE && trySetDuration(LinuxScheduler.getCurrentThreadId(), slice);
     }
 
-    /** Also resets the nice value of {@code threadId}, which is 0 for the calling thread. */
+    /** Keeps the nice value of {@code threadId}. */
     static boolean trySetDuration(int threadId, Duration slice) {
         Long callNumber = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
         if (!LinuxScheduler.IS_AVAILABLE || callNumber == null) {
@@ -44,8 +46,11 @@ public final class TimeSlice {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
             attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK_FLAG);
+            attributes.set(JAVA_INT, NICE_OFFSET, LinuxScheduler.readNiceValue(threadId));
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, slice.toNanos());
             return (long) systemCall.invoke(callNumber.longValue(), (long) threadId, attributes, 0L) == 0;
+        } catch (IOException _) {
+            return false;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setattr: slice=" + slice, e);
         }

@@ -62,6 +62,18 @@ class LoopPinnerTest {
         }
     }
 
+    @Test
+    void keepsRaisedPriorityWhenItShortensTimeSlices() throws Exception {
+        try (var member = Executors.newSingleThreadExecutor(new AffinityGroup().createThreadFactory("member"))) {
+            assumeTrue(member.submit(LoopPinner::tryRaiseCurrentPriority).get(), "needs a privilege");
+            int memberId = member.submit(LinuxScheduler::getCurrentThreadId).get();
+
+            new LoopPinner(true).assignCpus(createLoads(new LinuxScheduler().getAffinity(memberId), 0.1), 1);
+
+            assertThat(LinuxScheduler.readNiceValue(memberId)).isEqualTo(-5);
+        }
+    }
+
     /** Returns the time slice of the calling thread, or 0 if the kernel does not report it. */
     private static long readSliceNanos() throws IOException {
         Path file = Path.of("/proc/thread-self/sched");
