@@ -35,6 +35,8 @@ record TrialLauncher(
             "-Xms2g",
             "-Xmx2g",
             "-XX:+UseParallelGC",
+            // Avoids full collections when classes are loaded, which would count as the latency of a level.
+            "-XX:MetaspaceSize=256m",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages",
             "-XX:+UseCompactObjectHeaders");

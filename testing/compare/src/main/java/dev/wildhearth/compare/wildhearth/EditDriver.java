@@ -67,8 +67,8 @@ public final class EditDriver implements LoadDriver {
     public List<LoadLevel> listLevels() {
         Stream<LoadLevel> levels = context.trial().workload() == Workload.TOWN
                 ? Stream.of(
+                        createLevel(256, 32),
                         createLevel(2048, 6),
-                        createLevel(3072, 6),
                         createLevel(1024, 6),
                         createLevel(1024, 16),
                         createLevel(512, 32),
