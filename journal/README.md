@@ -102,6 +102,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Peak edit throughput](design/throughput.md)
 - [Workloads that nobody tuned for](design/untuned-workloads.md)
 - [The tenfold state on one machine](design/tenfold-state.md)
+- [The leaders under the load of 120,000 players](design/tenfold-leaders.md)
 - [Separate machines: packets are the bottleneck](design/scale.md)
 - [One tick on separate machines](design/separate-machines.md)
 - [Where the time goes](design/where-time-goes.md)
