@@ -36,8 +36,11 @@ final class Leader {
     private static final int LARGE_ENTRY_BYTES = 1 << 20;
     /** If callers ignore overload up to this backlog, stepping down is the only way to drop their commands. */
     private static final long MAX_BACKLOG_BYTES = HeapBudget.limitBytes(256 << 20, 4);
-    /** A backlog is applied in slices of this size, between which the loop replicates and sends heartbeats. */
-    private static final long APPLY_SLICE_BYTES = 256 << 10;
+    /**
+     * A backlog is applied in slices of this size, between which the loop replicates, sends heartbeats and answers every
+     * client. A smaller slice lowers the capacity with many clients. See journal/design/tenfold-leaders.md.
+     */
+    private static final long APPLY_SLICE_BYTES = 1 << 20;
     /** Under load, most commit indexes reach followers with the next entries instead of in their own message. */
     private static final Duration COMMIT_NOTICE_INTERVAL = Duration.ofMillis(8);
 
