@@ -34,6 +34,8 @@ final class Section {
     private static final ThreadLocal<byte[]> BUFFER =
             ThreadLocal.withInitial(() -> new byte[(int) Zstd.compressBound(MAX_UNCOMPRESSED_BYTES)]);
 
+    private static final ThreadLocal<ByteWriter> WRITER = ThreadLocal.withInitial(ByteWriter::new);
+
     private final int[] palette;
     private final byte[] blocks;
 
@@ -101,7 +103,8 @@ final class Section {
     }
 
     byte[] encode() {
-        var writer = new ByteWriter(blocks.length + 3 * palette.length + 16);
+        ByteWriter writer = WRITER.get();
+        writer.clear();
         writer.writeInt(palette.length);
         for (int blockType : palette) {
             writer.writeInt(blockType);

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Terrain {
     static final int SECTION_COUNT = 16;
 
+    private static final ThreadLocal<ByteWriter> MERGE_BUFFER = ThreadLocal.withInitial(ByteWriter::new);
+
     private final byte[] encoding;
     private @Nullable Section @Nullable [] decodedSections;
     private int decodedSectionCount;
@@ -70,11 +72,23 @@ public final class Terrain {
                     .computeIfAbsent(change.blockIndex() / Section.BLOCK_COUNT, _ -> new ArrayList<>())
                     .add(change);
         }
-        return ofEncodedSections(sectionIndex -> changesBySection.containsKey(sectionIndex)
-                ? getSection(sectionIndex)
-                        .withChanges(changesBySection.get(sectionIndex))
-                        .encode()
-                : readEncodedSection(sectionIndex));
+        // The writer is reused, because a comparison of copies merges every edited chunk.
+        ByteWriter writer = MERGE_BUFFER.get();
+        writer.clear();
+        var reader = new ByteReader(encoding);
+        for (int sectionIndex = 0; sectionIndex < SECTION_COUNT; sectionIndex++) {
+            int length = reader.readLength();
+            int offset = reader.getOffset();
+            reader.skipBytes(length);
+            List<SetBlock> changes = changesBySection.get(sectionIndex);
+            if (changes == null) {
+                writer.writeInt(length);
+                writer.writeRaw(encoding, offset, length);
+            } else {
+                writer.writeBytes(getSection(sectionIndex).withChanges(changes).encode());
+            }
+        }
+        return new Terrain(writer.toByteArray());
     }
 
     /**

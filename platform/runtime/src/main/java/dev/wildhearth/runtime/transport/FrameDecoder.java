@@ -21,8 +21,7 @@ final class FrameDecoder {
         }
     }
 
-    /** A codec copies what it keeps, so one array serves all decoders of a thread. */
-    private final byte[] sharedPayload;
+    private final PayloadBuffer sharedPayload;
 
     /** The first {@link #headerByteCount} bytes of the current frame's header. */
     private long header;
@@ -34,8 +33,7 @@ final class FrameDecoder {
 
     private boolean isClosed;
 
-    /** A payload that does not fit {@code sharedPayload} gets its own array. */
-    FrameDecoder(byte[] sharedPayload) {
+    FrameDecoder(PayloadBuffer sharedPayload) {
         this.sharedPayload = sharedPayload;
     }
 
@@ -62,10 +60,10 @@ final class FrameDecoder {
         FrameType type = validateHeader(length, (byte) header);
         byte[] payload;
         if (partialPayload == null && input.remaining() >= length) {
-            payload = selectArray(length);
+            payload = sharedPayload.selectArray(length);
             input.get(payload, 0, length);
         } else if (accumulatePayload(input, length)) {
-            payload = selectArray(length);
+            payload = sharedPayload.selectArray(length);
             requireNonNull(partialPayload).getBytes(0, payload, 0, length);
             releasePartialPayload();
         } else {
@@ -93,14 +91,11 @@ final class FrameDecoder {
         }
     }
 
-    private byte[] selectArray(int length) {
-        return length <= sharedPayload.length ? sharedPayload : new byte[length];
-    }
-
     /** Returns whether the payload of {@code length} bytes is now complete. */
     private boolean accumulatePayload(ByteBuffer input, int length) {
         if (partialPayload == null) {
-            partialPayload = ByteBufAllocator.DEFAULT.directBuffer(Math.min(length, sharedPayload.length), length);
+            partialPayload =
+                    ByteBufAllocator.DEFAULT.directBuffer(Math.min(length, sharedPayload.getInitialBytes()), length);
         }
         int inputLimit = input.limit();
         input.limit(Math.min(inputLimit, input.position() + length - partialPayload.writerIndex()));

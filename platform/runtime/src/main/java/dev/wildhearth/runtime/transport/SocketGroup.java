@@ -22,7 +22,7 @@ final class SocketGroup {
 
     private final NettyEventLoop loop;
     private final TlsSocket.Buffers tlsBuffers = new TlsSocket.Buffers();
-    private final byte[] sharedPayload = new byte[SHARED_PAYLOAD_BYTES];
+    private final PayloadBuffer sharedPayload = new PayloadBuffer(SHARED_PAYLOAD_BYTES);
 
     /** Empty output buffers, of which the last is the likeliest to be in the CPU cache. */
     private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();

@@ -26,7 +26,7 @@ class FrameDecoderTest {
         ByteBuf stream = Unpooled.buffer();
         payloads.forEach(
                 payload -> FrameType.MESSAGE.writeFrame(stream, List.of(ByteBuffer.wrap(payload)), payload.length));
-        var decoder = new FrameDecoder(new byte[SHARED_PAYLOAD_BYTES]);
+        var decoder = new FrameDecoder(new PayloadBuffer(SHARED_PAYLOAD_BYTES));
         var actualPayloads = new ArrayList<byte[]>();
 
         while (stream.isReadable()) {
@@ -43,7 +43,7 @@ class FrameDecoderTest {
         var random = new SplittableRandom(seed);
         ByteBuf stream = createFrames(3);
         stream.setByte(random.nextInt(stream.readableBytes()), random.nextInt());
-        var decoder = new FrameDecoder(new byte[SHARED_PAYLOAD_BYTES]);
+        var decoder = new FrameDecoder(new PayloadBuffer(SHARED_PAYLOAD_BYTES));
         try {
             assertThat(decodePayloads(decoder, stream)).hasSizeLessThanOrEqualTo(3);
         } catch (DecodingException _) {
@@ -54,7 +54,7 @@ class FrameDecoderTest {
 
     @Test
     void rejectsOversizedFrameFromItsHeader() {
-        var decoder = new FrameDecoder(new byte[SHARED_PAYLOAD_BYTES]);
+        var decoder = new FrameDecoder(new PayloadBuffer(SHARED_PAYLOAD_BYTES));
         ByteBuf header =
                 Unpooled.buffer().writeInt(Protocol.MAX_MESSAGE_BYTES + 1).writeByte(1);
         assertThatThrownBy(() -> decodePayloads(decoder, header)).hasMessageContaining("length=67108865");
