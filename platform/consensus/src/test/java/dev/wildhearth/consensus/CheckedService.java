@@ -21,6 +21,7 @@ final class CheckedService implements StateMachine, Replica.LeadershipListener {
     private int proposedCount;
     private int confirmationCount;
     private int restoreCount;
+    private Runnable applyAction = () -> {};
 
     CheckedService(CommandHistory history, Replica.Factory factory) {
         this.history = history;
@@ -30,6 +31,11 @@ final class CheckedService implements StateMachine, Replica.LeadershipListener {
 
     Replica getReplica() {
         return replica;
+    }
+
+    /** Runs {@code action} with each applied command. */
+    void setApplyAction(Runnable action) {
+        applyAction = action;
     }
 
     int getAppliedCount() {
@@ -81,6 +87,7 @@ final class CheckedService implements StateMachine, Replica.LeadershipListener {
 
     @Override
     public void apply(byte[] command) {
+        applyAction.run();
         lastCommand = Command.decode(command);
         if (lastCommand.leadershipId() == 0 || (leadershipId != 0 && lastCommand.leadershipId() != leadershipId)) {
             throw new AssertionError("command applied outside its term: command=%s leadershipId=%d"

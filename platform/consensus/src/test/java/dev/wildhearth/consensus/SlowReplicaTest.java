@@ -7,6 +7,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.SlowNodes;
+import dev.wildhearth.simulation.CpuCosts;
 import dev.wildhearth.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,6 +147,36 @@ class SlowReplicaTest {
         group.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(requestTransfer(group, admin, target)).get().asString().endsWith("steal_percent=35");
+    }
+
+    /** The slow follower needs 6 s to apply the log, and the group needs its answers before any replica counts. */
+    @Test
+    void followerThatAppliesItsLogSlowlyDoesNotDelayARestartOfAll() {
+        var group = new SimulatedGroup(1, 3, UnaryOperator.identity(), ConsensusSettings.DEFAULTS);
+        CheckedService firstLeader = group.getService(group.waitForLeader());
+        for (int count = 0; count < 600; count++) {
+            firstLeader.proposeCommand(32 << 10);
+            group.simulation.runFor(Duration.ofMillis(5));
+        }
+        group.waitUntilConverged();
+        int term = getTerm(group);
+        SimulatedNode slowNode = group.getNodes().getLast();
+
+        group.getNodes().forEach(SimulatedNode::crash);
+        group.getNodes().forEach(group::startNode);
+        group.getService(slowNode).setApplyAction(() -> {
+            slowNode.setCpuCosts(new CpuCosts(0, 0, 0, Duration.ofMillis(10).toNanos()));
+            slowNode.getContext().loop().getMonotonicNanos();
+            slowNode.setCpuCosts(CpuCosts.FREE);
+        });
+        group.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(group.getLeaders()).hasSize(1).doesNotContain(slowNode);
+        assertThat(group.getService(slowNode).getAppliedCount()).isBetween(1, 599);
+        group.commitCommands(1);
+        assertThat(group.getService(slowNode).getAppliedCount()).isLessThan(600);
+        group.waitUntilConverged();
+        assertThat(getTerm(group)).isEqualTo(term + 1);
     }
 
     /** On 1 Gbit/s, the command takes 190 ms to each of four followers. */

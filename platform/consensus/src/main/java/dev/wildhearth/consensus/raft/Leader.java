@@ -36,11 +36,6 @@ final class Leader {
     private static final int LARGE_ENTRY_BYTES = 1 << 20;
     /** If callers ignore overload up to this backlog, stepping down is the only way to drop their commands. */
     private static final long MAX_BACKLOG_BYTES = HeapBudget.limitBytes(256 << 20, 4);
-    /**
-     * A backlog is applied in slices of this size, between which the loop replicates, sends heartbeats and answers every
-     * client. A smaller slice lowers the capacity with many clients. See journal/design/tenfold-leaders.md.
-     */
-    private static final long APPLY_SLICE_BYTES = 1 << 20;
     /** Under load, most commit indexes reach followers with the next entries instead of in their own message. */
     private static final Duration COMMIT_NOTICE_INTERVAL = Duration.ofMillis(8);
 
@@ -235,14 +230,11 @@ final class Leader {
             return;
         }
         long quorumIndex = followers.findQuorumIndex(durableIndex);
-        long commitIndex = core.getCommitIndex();
-        if (quorumIndex < firstIndex || quorumIndex <= commitIndex) {
+        if (quorumIndex < firstIndex || quorumIndex <= core.getCommitIndex()) {
             return;
         }
-        long sliceBytes = 0;
-        while (commitIndex < quorumIndex && sliceBytes < APPLY_SLICE_BYTES) {
-            sliceBytes += core.getEntry(++commitIndex).operation().getSizeBytes();
-        }
+        RaftCore.Slice slice = core.findNextSlice(quorumIndex, RaftCore.APPLY_SLICE_BYTES);
+        long commitIndex = slice.lastIndex();
         proposals.recordCommit(commitIndex);
         core.commitEntries(commitIndex);
         health.recordCommitStall(0);
@@ -250,7 +242,7 @@ final class Leader {
             appendPacer.recordAnswer();
         }
         requestCommitNotices();
-        if (sliceBytes >= APPLY_SLICE_BYTES) {
+        if (slice.isFull()) {
             isSliceScheduled = true;
             raft.node().loop().schedule(Duration.ZERO, guardAction(this::applyNextSlice));
         }

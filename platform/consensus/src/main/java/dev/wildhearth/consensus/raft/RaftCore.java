@@ -76,6 +76,15 @@ final class RaftCore {
         void sendSnapshot(Callable<RaftRequest.InstallSnapshot> encoder);
     }
 
+    /** The entries after the commit index that one iteration of the loop applies. */
+    record Slice(long lastIndex, boolean isFull) {}
+
+    /**
+     * A backlog is applied in slices of this size, between which the loop replicates, handles heartbeats and answers every
+     * client. A smaller slice lowers the capacity with many clients. See journal/design/tenfold-leaders.md.
+     */
+    static final long APPLY_SLICE_BYTES = 1 << 20;
+
     private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 4096;
     private static final int MIN_LIBRARY_SNAPSHOT_PERIOD = 1 << 16;
 
@@ -235,8 +244,17 @@ final class RaftCore {
         return host.callLibrary(handler::runUnguarded) instanceof VoteResponse response && response.isGranted();
     }
 
+    /**
+     * Leaves committed entries to {@link FollowerApplier}, because the library would apply a whole backlog at once. The exception is a
+     * request with a membership, which the library accepts only after it has applied the previous one.
+     */
     RaftResponse.Body handleAppend(NodeId leader, RaftRequest.Append request) {
-        var handler = new AppendEntriesRequestHandler(node, toLibraryRequest(leader, getTerm(), request)) {
+        boolean hasMembership = request.entries().stream().anyMatch(entry -> entry.operation() instanceof Membership);
+        RaftRequest.Append libraryAppend = hasMembership
+                ? request
+                : new RaftRequest.Append(
+                        request.sequence(), request.previousEntry(), getCommitIndex(), request.entries());
+        var handler = new AppendEntriesRequestHandler(node, toLibraryRequest(leader, getTerm(), libraryAppend)) {
             void runUnguarded() {
                 doRun();
             }
@@ -277,7 +295,16 @@ final class RaftCore {
         }
     }
 
-    /** Commits and applies the leader's entries up to {@code index}. */
+    Slice findNextSlice(long maxIndex, long fullBytes) {
+        long index = getCommitIndex();
+        long sliceBytes = 0;
+        while (index < maxIndex && sliceBytes < fullBytes) {
+            sliceBytes += getEntry(++index).operation().getSizeBytes();
+        }
+        return new Slice(index, sliceBytes >= fullBytes);
+    }
+
+    /** Commits and applies the entries up to {@code index}. */
     void commitEntries(long index) {
         state.commitIndex(index);
         host.callLibrary(node::applyLogEntries);

@@ -42,6 +42,7 @@ public final class RaftReplica implements Replica {
     private final ReplicaHealth health;
     private final Retirement retirement;
     private final CommitGuard commitGuard;
+    private final FollowerApplier applier;
     /** Is set from winning an election until stepping down. */
     private @Nullable Leader leader;
     /** Whether {@code leader} has applied an entry of its term, and so has been announced to the listener. */
@@ -92,6 +93,7 @@ public final class RaftReplica implements Replica {
         health = new ReplicaHealth(raft);
         retirement = new Retirement(raft);
         commitGuard = new CommitGuard(raft);
+        applier = new FollowerApplier(raft);
     }
 
     /** Reads the disk, then starts the replica on a later iteration of the event loop. */
@@ -264,6 +266,7 @@ public final class RaftReplica implements Replica {
 
     private void startLeading() {
         LOGGER.info("Elected leader: node={} term={}", context.nodeId(), core.getTerm());
+        applier.cancelBacklog();
         leader = new Leader(
                 raft, health, stateMachine.isServedByFollowers(), reason -> becomeFollower(core.getTerm(), reason));
         leader.start();
@@ -359,7 +362,7 @@ public final class RaftReplica implements Replica {
                             : Optional.of(raft.rejoin().getOperation());
                     connection.send(createResponse(new RaftResponse.HeartbeatAck(
                             heartbeat.round(),
-                            core.getCommitIndex(),
+                            applier.getKnownCommitIndex(),
                             raft.store().hasPendingWrites(),
                             rejoin,
                             clientRank,
@@ -368,6 +371,9 @@ public final class RaftReplica implements Replica {
                 case RaftRequest.Append append -> {
                     election.followLeader(peer);
                     RaftResponse.Body result = core.handleAppend(peer, append);
+                    if (result instanceof RaftResponse.AppendAccepted accepted) {
+                        applier.handleAcceptedAppend(append, accepted.matchIndex());
+                    }
                     if (append.sequence() != 0) {
                         respondWhenDurable(connection, result);
                     }
