@@ -120,7 +120,7 @@ public final class BotsCommand implements Callable<Integer> {
         if (printsHeapSize) {
             spec.commandLine()
                     .getOut()
-                    .println(ShardSizing.computeHeapMib(source.parseScenario(), shards.size(), shardCount));
+                    .println(ShardSizing.computeDedicatedHeapMib(source.parseScenario(), shards.size(), shardCount));
             return 0;
         }
         terrainJar.ifPresent(TerrainJar::loadPlugin);

@@ -49,13 +49,21 @@ public final class ShardSizing {
     }
 
     /** Returns the heap of a process that runs {@code processShardCount} of the {@code shardCount} shards. */
-    public static int computeHeapMib(Scenario scenario, int processShardCount, int shardCount) {
+    static int computeHeapMib(Scenario scenario, int processShardCount, int shardCount) {
         double loadMib = Math.max(
                 HEAP_MIB_PER_PLAYER * scenario.getPlayerCount(),
                 HEAP_MIB_PER_EDIT_SECOND * computePeakEditsPerSecond(scenario));
         double shardMib = loadMib / Population.countSharedShards(scenario, shardCount)
                 + MODEL_MIB_PER_PLAYER * scenario.getPlayerCount();
         return BASE_HEAP_MIB + (int) (processShardCount * shardMib);
+    }
+
+    /**
+     * Doubles the heap of a process that need not share its machine with servers. With few cores, a process that falls behind
+     * otherwise collects without a break, and does not catch up. See journal/design/where-time-goes.md.
+     */
+    public static int computeDedicatedHeapMib(Scenario scenario, int processShardCount, int shardCount) {
+        return 2 * computeHeapMib(scenario, processShardCount, shardCount);
     }
 
     private static double computePeakEditsPerSecond(Scenario scenario) {
