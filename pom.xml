@@ -45,6 +45,7 @@
     <module>examples/land-claims</module>
     <module>examples/furnace</module>
     <module>examples/flowing-water</module>
+    <module>examples/survival</module>
     <module>examples/custom-world</module>
     <module>examples/player-shop</module>
   </modules>

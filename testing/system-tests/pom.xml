@@ -45,6 +45,13 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-survival</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-furnace</artifactId>
       <version>${project.version}</version>
       <type>pom</type>

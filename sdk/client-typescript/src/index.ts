@@ -1,6 +1,7 @@
 export * from "./actions.js";
 export type { ChunkStorage } from "./chunk-cache.js";
 export type { Action, EditResult, ExpectedBlock } from "./edit-window.js";
+export { computeMotionPosition, UNITS_PER_BLOCK, type Entity, type EntityView } from "./entity-view.js";
 export * as game from "./generated/wildhearth/game_pb.js";
 export * as protocol from "./generated/wildhearth/player_pb.js";
 export type { Items } from "./generated/wildhearth/player_pb.js";

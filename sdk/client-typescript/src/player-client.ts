@@ -17,6 +17,7 @@ import type { ChunkStorage } from "./chunk-cache.js";
 import { EditWindow, type EditResult } from "./edit-window.js";
 import { FrameDecoder } from "./frame-decoder.js";
 import { decodePackedDelta } from "./packed-changes.js";
+import { EntityView } from "./entity-view.js";
 import { PlayerPath } from "./player-path.js";
 import { PredictedView } from "./predicted-view.js";
 import { QueryWindow, type QueryResult } from "./query-window.js";
@@ -41,6 +42,8 @@ export interface ClientOptions {
   chunkStorage?: ChunkStorage;
   /** If set, an edit expires unless it runs within this time of the view from which it was submitted. */
   maxEditAgeMillis?: number;
+  /** Whether to receive the entities near the player, in `entityView`. */
+  showsEntities?: boolean;
   /** Called after the client's state or view has changed. */
   onChange?: () => void;
   /** Receives each frame after the views have applied it. */
@@ -90,6 +93,8 @@ export class PlayerClient {
   readonly view = new WorldView();
   /** What to show: `view` with the player's edits that it does not include yet. */
   readonly predictedView = new PredictedView(this.view);
+  /** Empty unless `showsEntities` is set. */
+  readonly entityView = new EntityView();
   /** The number of the move to `position`. `predictedView.lastMoveReply` refers to it. */
   moveNumber = 0n;
   state: "connecting" | "connected" | "closed" = "connecting";
@@ -343,6 +348,7 @@ export class PlayerClient {
         ...FEATURES,
         ...(this.options.maxEditAgeMillis ? [Feature.VIEW_STAMPS] : []),
         ...(this.cachedView ? [Feature.CHUNK_CACHE] : []),
+        ...(this.options.showsEntities ? [Feature.ENTITIES] : []),
       ],
       token,
       clientId: this.clientId,
@@ -386,6 +392,7 @@ export class PlayerClient {
     if (this.state === "connected") this.silentTickCount = 0;
     this.view.applyFrame(frame);
     this.predictedView.applyFrame(frame);
+    this.entityView.applyFrame(frame);
     if (frame.stampUnixMillis && this.options.maxEditAgeMillis)
       this.edits.setDeadline(
         frame.stampUnixMillis + BigInt(Math.round(Math.min(this.options.maxEditAgeMillis, MAX_EDIT_AGE_MILLIS))),

@@ -77,6 +77,7 @@ record DeltaEffects(Map<Location, List<ValueChange>> locations, Map<Holding, Lis
         Object element = switch (mutation) {
             case Mutation.SetSlot set -> set.slotIndex();
             case Mutation.SetBlockData set -> set.key();
+            case Mutation.SetEntityData set -> set.key();
             default -> "";
         };
         return new ValueKey(Location.of(resourceId, mutation), mutation.getClass(), element);

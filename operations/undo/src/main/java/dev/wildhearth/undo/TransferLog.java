@@ -260,7 +260,9 @@ final class TransferLog {
         if (writesData(delta)) {
             dataWriterIds.add(editId);
         }
-        if (streamDataWrites(delta).anyMatch(mutation -> !isTradeOffer(delta.resourceId(), mutation))) {
+        if (streamDataWrites(delta)
+                .anyMatch(
+                        mutation -> !isTradeOffer(delta.resourceId(), mutation) && !createsCarrier(delta, mutation))) {
             dataPayerIds.add(editId);
         }
     }
@@ -271,15 +273,39 @@ final class TransferLog {
                 && set.key().startsWith(TRADE_OFFER_PREFIX);
     }
 
+    /** An entity that is spawned to hold the items, such as a dropped stack, is their container and not their price. */
+    private static boolean createsCarrier(ResourceDelta delta, Mutation mutation) {
+        if (!(mutation instanceof Mutation.OfEntity change)) {
+            return false;
+        }
+        int key = Location.of(delta.resourceId(), change).blockIndex();
+        return delta.mutations().stream()
+                        .anyMatch(other -> other instanceof Mutation.SetEntity set && set.entityKey() == key)
+                && delta.mutations().stream()
+                        .anyMatch(other -> other instanceof Mutation.SetSlot set && set.containerKey() == key);
+    }
+
     private boolean writesData(ResourceDelta delta) {
         return streamDataWrites(delta).findAny().isPresent();
     }
 
     private Stream<Mutation> streamDataWrites(ResourceDelta delta) {
         return delta.mutations().stream()
-                .filter(mutation ->
-                        mutation instanceof Mutation.SetCustomData || mutation instanceof Mutation.SetBlockData)
+                .filter(mutation -> mutation instanceof Mutation.SetCustomData
+                        || mutation instanceof Mutation.SetBlockData
+                        || mayPayWithEntity(delta, mutation))
                 .filter(selection::revertsMutation);
+    }
+
+    /** A new entity, or its data, may be what someone got for items. A crossing or a removal gives nobody anything. */
+    private static boolean mayPayWithEntity(ResourceDelta delta, Mutation mutation) {
+        return delta.cause().ruleId() != ResourceDelta.Cause.CROSSING_RULE_ID
+                && switch (mutation) {
+                    case Mutation.SetEntity set -> set.entity().isPresent();
+                    case Mutation.SetEntityData set ->
+                        !delta.mutations().contains(new Mutation.SetEntity(set.entityKey(), Optional.empty()));
+                    default -> false;
+                };
     }
 
     private Transfer createTransfer(EditId editId, ResourceDelta delta, Holding holding, long addedCount) {

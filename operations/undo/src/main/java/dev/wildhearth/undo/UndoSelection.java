@@ -163,7 +163,9 @@ public record UndoSelection(
         if (mutation instanceof Mutation.SetCustomData set) {
             return revertsData(set.key());
         }
-        return mutation instanceof Mutation.Reversible && !(mutation instanceof Mutation.SetBlockUpdate);
+        return mutation instanceof Mutation.Reversible
+                && !(mutation instanceof Mutation.SetBlockUpdate)
+                && !UndoKeys.isEntityProgress(mutation);
     }
 
     private boolean revertsData(String key) {

@@ -14,6 +14,11 @@ public interface ClientListener {
         return false;
     }
 
+    /** Returns whether the client is to request {@code Feature.ENTITIES}, as an {@link EntityView} does. */
+    default boolean needsEntities() {
+        return false;
+    }
+
     /**
      * Reports that the login waits in a gateway's queue, whose first {@code position} is 1, and repeats that at least
      * every 5 s. Position 0 reports the admission, which {@link #onConnected} follows. A failed attempt ends the wait too.

@@ -8,6 +8,7 @@ import dev.wildhearth.protocol.Welcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Calls the application's listeners, in order, and its callbacks. One that throws affects no other, nor the client. */
 record ListenerList(List<ClientListener> listeners, Scheduler scheduler) implements ClientListener {
@@ -36,9 +37,18 @@ record ListenerList(List<ClientListener> listeners, Scheduler scheduler) impleme
 
     @Override
     public boolean needsPrediction() {
+        return hasRequester(ClientListener::needsPrediction);
+    }
+
+    @Override
+    public boolean needsEntities() {
+        return hasRequester(ClientListener::needsEntities);
+    }
+
+    private boolean hasRequester(Predicate<ClientListener> request) {
         var requesters = new ArrayList<ClientListener>();
         notifyListeners(listener -> {
-            if (listener.needsPrediction()) {
+            if (request.test(listener)) {
                 requesters.add(listener);
             }
         });

@@ -280,6 +280,9 @@ public final class WildhearthClient {
         if (!listener.needsPrediction()) {
             features.remove(Feature.PREDICTION);
         }
+        if (!listener.needsEntities()) {
+            features.remove(Feature.ENTITIES);
+        }
         if (cachedView == null) {
             features.remove(Feature.CHUNK_CACHE);
         }

@@ -107,7 +107,7 @@ record BlockEvents(WorkingSet workingSet) {
 
     private Set<BlockPosition> listAffectedPositions(List<WorkingSet.UndoEntry> undoLog) {
         var positions = new LinkedHashSet<BlockPosition>();
-        for (WorldChange change : ChangeCollector.collectChanges(undoLog)) {
+        for (WorldChange change : ChangeCollector.collectChanges(workingSet, undoLog)) {
             if (change instanceof WorldChange.BlockChange || change instanceof WorldChange.BlockDataChange) {
                 positions.add(change.position());
                 positions.addAll(workingSet.world.listNeighbors(change.position()));

@@ -54,15 +54,17 @@ final class ChangeCollector {
 
     private ChangeCollector() {}
 
-    /** Returns the changes in the order of their first mutations, except that those of containers are last. */
-    static List<WorldChange> collectChanges(List<WorkingSet.UndoEntry> undoLog) {
+    /** Returns the changes in the order of their first mutations, except that those of containers and entities are last. */
+    static List<WorldChange> collectChanges(WorkingSet workingSet, List<WorkingSet.UndoEntry> undoLog) {
         var collector = new ChangeCollector();
+        var entities = new EntityChangeCollector();
         for (WorkingSet.UndoEntry entry : undoLog) {
-            if (entry.resource() instanceof Chunk chunk) {
+            if (entry.resource() instanceof Chunk chunk && !entities.tryAddOriginal(chunk, entry.inverse())) {
                 collector.addOriginal(chunk, entry.inverse());
             }
         }
         collector.containers.forEach(collector::addContainerChange);
+        entities.addChanges(workingSet, collector.changes);
         return Collections.unmodifiableList(collector.changes);
     }
 
@@ -124,9 +126,18 @@ final class ChangeCollector {
         Container container = original.chunk.getContainer(original.blockIndex);
         Optional<ContainerSpec> spec = Optional.ofNullable(container).map(Container::getSpec);
         Optional<ContainerSpec> previousSpec = original.spec == null ? spec : original.spec.spec();
-        // Each key has count 1.
+        Map<ItemStack, Long> differences = computeDifferences(original.slots, container);
+        if (!differences.isEmpty() || !spec.equals(previousSpec)) {
+            changes.add(new WorldChange.ContainerChange(
+                    position, previousSpec, spec, listItems(differences, 1), listItems(differences, -1)));
+        }
+    }
+
+    /** Returns the change of each item in the slots that differ from {@code originalSlots}. Each key has count 1. */
+    static Map<ItemStack, Long> computeDifferences(
+            Int2ObjectMap<ItemStack> originalSlots, @Nullable Container container) {
         var differences = new LinkedHashMap<ItemStack, Long>(4);
-        original.slots.forEach((slotIndex, previousStack) -> {
+        originalSlots.forEach((slotIndex, previousStack) -> {
             ItemStack stack =
                     container == null || slotIndex >= container.getSpec().slotCount()
                             ? ItemStack.EMPTY
@@ -136,10 +147,7 @@ final class ChangeCollector {
                 addDifference(differences, previousStack, -1);
             }
         });
-        if (!differences.isEmpty() || !spec.equals(previousSpec)) {
-            changes.add(new WorldChange.ContainerChange(
-                    position, previousSpec, spec, listItems(differences, 1), listItems(differences, -1)));
-        }
+        return differences;
     }
 
     private static void addDifference(Map<ItemStack, Long> differences, ItemStack stack, long sign) {
@@ -149,7 +157,7 @@ final class ChangeCollector {
     }
 
     /** Returns the differences that have {@code sign}. A total beyond the range of {@code int} takes several stacks. */
-    private static List<ItemStack> listItems(Map<ItemStack, Long> differences, long sign) {
+    static List<ItemStack> listItems(Map<ItemStack, Long> differences, long sign) {
         var items = new ArrayList<ItemStack>();
         differences.forEach((item, difference) -> {
             for (long count = sign * difference; count > 0; count -= Integer.MAX_VALUE) {

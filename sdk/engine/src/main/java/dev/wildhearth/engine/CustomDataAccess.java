@@ -26,7 +26,7 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
         if (key.startsWith(QuotaLedger.KEY_PREFIX)) {
             throw new RejectionException("custom data key is reserved: prefix=" + QuotaLedger.KEY_PREFIX);
         }
-        if (key.equals(Teleport.DATA_KEY)) {
+        if (key.equals(Teleport.DATA_KEY) || key.equals(PlayerRecord.SESSION_KEY)) {
             throw new RejectionException("custom data key is reserved: key=" + key);
         }
         if (value.length > PlayerRecord.MAX_PUBLIC_STATE_BYTES && key.equals(PlayerRecord.PUBLIC_STATE_KEY)) {
@@ -46,6 +46,7 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
         keys.removeIf(key -> key.startsWith(Ban.KEY_PREFIX)
                 || key.startsWith(UndoKeys.PREFIX)
                 || key.equals(Teleport.DATA_KEY)
+                || key.equals(PlayerRecord.SESSION_KEY)
                 || key.startsWith(QuotaLedger.KEY_PREFIX));
         return keys;
     }

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -61,6 +60,10 @@ public final class Engine {
 
     public WorldSettings getWorld() {
         return world;
+    }
+
+    public RuleRegistry getRules() {
+        return rules;
     }
 
     public GameContent getContent() {
@@ -130,11 +133,6 @@ public final class Engine {
                         isIsolated));
     }
 
-    /** Returns nothing if the game has no spawn rule. {@code actor} is at the default spawn position. */
-    public Optional<PlayerSpawn> prepareSpawn(Actor actor) {
-        return rules.findSpawnRule().map(rule -> new PlayerSpawn(world, rules, rule, actor));
-    }
-
     /** The terrain of {@code chunk} must be loaded. */
     public BlockUpdate prepareBlockUpdate(Chunk chunk, int blockIndex) {
         return new BlockUpdate(world, rules, chunk, blockIndex);
@@ -179,7 +177,7 @@ public final class Engine {
     }
 
     public ExecutionResult executeEdit(PreparedEdit edit, Environment environment) {
-        var workingSet = new WorkingSet(world, rules, edit.getResources(), environment);
+        var workingSet = new WorkingSet(world, rules, quotas, edit.getResources(), environment);
         Throwable failure = null;
         try {
             edit.applyRule(workingSet);
@@ -191,6 +189,7 @@ public final class Engine {
                 if (!edit.isUndoStep()) {
                     new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
                 }
+                new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleEntities(!edit.isUndoStep());
                 return workingSet.commit();
             }
         } catch (OutOfMemoryError e) {
@@ -215,7 +214,7 @@ public final class Engine {
      * @return whether the rule stopped at an unavailable resource other than the player's record
      */
     public boolean needsOtherResources(PreparedEdit edit, Environment environment) {
-        var workingSet = new WorkingSet(world, rules, edit.getResources(), environment);
+        var workingSet = new WorkingSet(world, rules, quotas, edit.getResources(), environment);
         try {
             edit.applyRule(workingSet);
         } catch (OutOfMemoryError e) {

@@ -35,4 +35,16 @@ public interface Environment {
     default boolean isOwnerSuspended(long ownerId) {
         return false;
     }
+
+    /** Returns the active cluster version. Without a cluster, every feature is available. */
+    default int getClusterVersion() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** A run has added an entity to a chunk, or set a motion, so the chunk may have work from {@code dueTick}. Its commit may still fail. */
+    default void onEntityDue(ResourceId chunkId, long dueTick) {}
+
+    default PlayerPositions getPlayerPositions() {
+        return PlayerPositions.NONE;
+    }
 }

@@ -23,6 +23,7 @@ final class InterceptorChain {
 
     InterceptorChain(WorkingSet workingSet) {
         this.workingSet = workingSet;
+        collectedCount = workingSet.interceptedCount;
     }
 
     void runInterceptors(List<Registration<Interceptor>> interceptors, EditOrigin origin) {
@@ -44,7 +45,8 @@ final class InterceptorChain {
         if (undoLog.size() == collectedCount) {
             return;
         }
-        List<WorldChange> changes = ChangeCollector.collectChanges(undoLog.subList(collectedCount, undoLog.size()));
+        List<WorldChange> changes =
+                ChangeCollector.collectChanges(workingSet, undoLog.subList(collectedCount, undoLog.size()));
         collectedCount = undoLog.size();
         if (!changes.isEmpty()) {
             changeSets.add(new ChangeSet(authorId, changes));

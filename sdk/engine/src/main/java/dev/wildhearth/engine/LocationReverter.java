@@ -3,6 +3,7 @@ package dev.wildhearth.engine;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NamedResource;
@@ -16,6 +17,7 @@ import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ final class LocationReverter {
     private int containerCount;
     private int machineCount;
     private int dataCount;
+    private int entityCount;
 
     /** Finds the locations that have changed since, and mutates nothing. {@code withheldLocations} are not restored. */
     LocationReverter(WorkingSet workingSet, List<LocationChange> changes, Set<Location> withheldLocations) {
@@ -83,18 +86,41 @@ final class LocationReverter {
     }
 
     ChangeCounts getChanges() {
-        return new ChangeCounts(blockCount, containerCount, machineCount, dataCount, 0, 0, 0);
+        return new ChangeCounts(blockCount, containerCount, machineCount, dataCount, 0, 0, 0, entityCount);
     }
 
     private boolean isUnchangedSince(LocationChange change) {
         Resource resource = getResource(change);
         return !change.isOverwritten()
+                && keepsEntityWhole(change, resource)
                 && change.values().stream()
                         .filter(value -> !value.isMachineStop())
                         // A machine that an undo with a journal of format 1 has restored lacks its charge.
                         .filter(value -> change.location().dataKey().isPresent()
                                 || !(value.newValue() instanceof Mutation.SetCustomData))
                         .allMatch(value -> value.hasNewValue(resource.computeInverse(value.newValue())));
+    }
+
+    /** Returns false if restoring {@code change} would leave data or a container without its entity. */
+    private static boolean keepsEntityWhole(LocationChange change, Resource resource) {
+        int key = change.location().blockIndex();
+        if (!EntityTable.isEntityKey(key)) {
+            return true;
+        }
+        EntityTable entities = ((Chunk) resource).getEntities();
+        boolean hasEntity = entities.get(key) != null;
+        boolean hasContainer = resource.getContainer(key) != null;
+        var dataKeys = new HashSet<>(entities.listDataKeys(key, ""));
+        for (ValueChange value : change.values()) {
+            switch (value.oldValue()) {
+                case Mutation.SetEntity set -> hasEntity = set.entity().isPresent();
+                case Mutation.SetContainer set -> hasContainer = set.spec().isPresent();
+                case Mutation.SetEntityData set when set.value().length == 0 -> dataKeys.remove(set.key());
+                case Mutation.SetEntityData set -> dataKeys.add(set.key());
+                default -> {}
+            }
+        }
+        return hasEntity || (!hasContainer && dataKeys.isEmpty());
     }
 
     private static boolean hasContents(NamedResource record) {
@@ -123,6 +149,10 @@ final class LocationReverter {
         QuotaLedger ledger = QuotaLedger.createForUndo(workingSet);
         switch (oldValue) {
             case Mutation.SetBlock _ -> blockCount++;
+            case Mutation.SetEntity set -> {
+                restoreEntity(resource, set);
+                return;
+            }
             case Mutation.SetContainer set -> {
                 ledger.settleRestoredContainer(resource, set);
                 containerCount++;
@@ -143,6 +173,18 @@ final class LocationReverter {
             default -> dataCount++;
         }
         workingSet.applyMutation(resource, oldValue);
+    }
+
+    /** The entity may have made steps since {@code oldValue}, which it must not repeat. */
+    private void restoreEntity(Resource chunk, Mutation.SetEntity oldValue) {
+        long tick = workingSet.getEntities().getTick();
+        workingSet.applyMutation(
+                chunk,
+                new Mutation.SetEntity(
+                        oldValue.entityKey(),
+                        oldValue.entity()
+                                .map(entity -> entity.withLastStepTick(Math.max(tick, entity.lastStepTick())))));
+        entityCount++;
     }
 
     /** Moves the stacks that {@code spec} cannot hold to other slots. It changes nothing unless all of them fit. */

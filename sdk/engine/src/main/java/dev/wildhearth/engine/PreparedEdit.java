@@ -57,6 +57,7 @@ public final class PreparedEdit {
         if (rules != null && !rules.equals(workingSet.rules)) {
             throw new RuleNotReadyException();
         }
+        workingSet.payerId = payerId;
         ResourceId ownId = resources.getOwnResourceId();
         if (isUndoStep()) {
             body.accept(workingSet);

@@ -1,7 +1,9 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.ItemStack;
 
 /** The transaction that a query's rule receives. */
@@ -31,6 +33,11 @@ final class QueryContext extends RuleContext implements QueryTransaction {
 
     @Override
     public ItemStack createUniqueItem(int itemType) {
+        throw createWriteFault();
+    }
+
+    @Override
+    public Entity spawnEntity(int type, EntityPosition position, long ownerId) {
         throw createWriteFault();
     }
 

@@ -8,17 +8,23 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityState;
+import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Charges the machines and containers that one run has installed to {@link Quotas}, and refunds those that it removed.
@@ -36,6 +42,7 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
 
     private static final String STEPS_KEY = KEY_PREFIX + "steps";
     private static final String CONTAINERS_KEY = KEY_PREFIX + "containers";
+    private static final String ENTITIES_KEY = KEY_PREFIX + "entities";
     private static final String MACHINE_KEY_PREFIX = UndoKeys.MACHINE_CHARGE_PREFIX;
     private static final int TICKS_PER_MINUTE = (int) Duration.ofMinutes(1).dividedBy(Machine.Schedule.TICK_DURATION);
 
@@ -63,7 +70,9 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
 
     /** Updates the totals before an undo applies {@code restored}. */
     void settleRestoredContainer(Resource resource, SetContainer restored) {
-        if (resource instanceof Chunk chunk && hasNewOwner(chunk, restored)) {
+        if (resource instanceof Chunk chunk
+                && !EntityTable.isEntityKey(restored.containerKey())
+                && hasNewOwner(chunk, restored)) {
             Container container = chunk.getContainer(restored.containerKey());
             if (container != null) {
                 refundContainer(container.getSpec().ownerId());
@@ -102,6 +111,33 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
         if (payerId != NO_PAYER) {
             originals.forEach(this::chargeInstallation);
         }
+    }
+
+    /** Updates the number of entities of each owner. A move to another chunk changes none, and so needs no owner's record. */
+    void settleEntities(boolean enforcesQuota) {
+        if (!workingSet.hasEntityAccess()) {
+            return;
+        }
+        var visitedLocations = new HashSet<Location>();
+        var countChangesByOwner = new TreeMap<Long, Integer>();
+        for (WorkingSet.UndoEntry entry : workingSet.getUndoLog()) {
+            if (entry.inverse() instanceof Mutation.SetEntity previous
+                    && visitedLocations.add(Location.of(entry.resource().getId(), previous))) {
+                previous.entity().ifPresent(entity -> countChangesByOwner.merge(entity.ownerId(), -1, Integer::sum));
+                Optional.ofNullable(((Chunk) entry.resource()).getEntities().get(previous.entityKey()))
+                        .ifPresent(entity -> countChangesByOwner.merge(entity.ownerId(), 1, Integer::sum));
+            }
+        }
+        countChangesByOwner
+                .entrySet()
+                .removeIf(change -> change.getKey() == EntityState.NO_OWNER || change.getValue() == 0);
+        countChangesByOwner.keySet().forEach(ownerId -> workingSet.declareResource(ResourceId.ofPlayer(ownerId)));
+        countChangesByOwner.forEach((ownerId, countChange) -> {
+            long total = addToTotal(ResourceId.ofPlayer(ownerId), ENTITIES_KEY, countChange);
+            if (enforcesQuota && countChange > 0) {
+                requireQuota("playerEntities", total, quotas.playerEntities());
+            }
+        });
     }
 
     /** A new configuration keeps the charge, so a player does not pay for using a machine that another installed. */
@@ -171,8 +207,9 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
     }
 
     private void chargeContainer(Chunk chunk, long ownerId) {
-        long containerCount = chunk.getContainers().values().stream()
-                .filter(container -> container.getSpec().ownerId() == ownerId)
+        long containerCount = chunk.getContainers().int2ObjectEntrySet().stream()
+                .filter(entry -> !EntityTable.isEntityKey(entry.getIntKey())
+                        && entry.getValue().getSpec().ownerId() == ownerId)
                 .count();
         requireQuota("chunkContainersPerOwner", containerCount, quotas.chunkContainersPerOwner());
         if (ownerId == payerId) {
@@ -213,7 +250,7 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
         return AreaId.ofChunk(chunk.getId()).getFirstChunk();
     }
 
-    private static void requireQuota(String name, long total, int quota) {
+    static void requireQuota(String name, long total, int quota) {
         if (total > quota) {
             throw new RejectionException("quota exceeded: %s=%d".formatted(name, quota));
         }

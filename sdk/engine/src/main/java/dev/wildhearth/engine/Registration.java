@@ -1,6 +1,6 @@
 package dev.wildhearth.engine;
 
-/** An interceptor, block rule or spawn rule with its id. */
+/** An interceptor, block rule, entity rule or spawn rule with its id. */
 record Registration<T>(int ruleId, T rule) {
     @SuppressWarnings("unchecked") // A rule is Isolatable only as its own type.
     T selectForm(boolean isIsolated) {

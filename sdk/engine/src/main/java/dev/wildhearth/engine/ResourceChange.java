@@ -1,6 +1,7 @@
 package dev.wildhearth.engine;
 
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public record ResourceChange(Resource resource, List<Mutation> mutations, List<M
             for (Mutation.Reversible inverse : inverses) {
                 if (inverse instanceof Mutation.SetContainer(int blockIndex, var previousSpec)
                         && previousSpec.isEmpty()
+                        && !EntityTable.isEntityKey(blockIndex)
                         && resource.getContainer(blockIndex) != null) {
                     mutations.add(new Mutation.RecordInstallation(blockIndex, playerId));
                     resource.apply(mutations.getLast());

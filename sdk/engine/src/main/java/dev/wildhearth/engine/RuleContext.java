@@ -1,14 +1,17 @@
 package dev.wildhearth.engine;
 
 import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.NamedRecord;
+import dev.wildhearth.api.PlayerPosition;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
@@ -209,6 +212,48 @@ abstract class RuleContext implements Transaction {
     @Override
     public byte[] getPublicState(long playerId) {
         return getPlayerData(playerId).getValue(PlayerRecord.PUBLIC_STATE_KEY);
+    }
+
+    @Override
+    public Entity spawnEntity(int type, EntityPosition position) {
+        return spawnEntity(type, position, workingSet.isPlayerEdit() ? workingSet.payerId : workingSet.machineOwnerId);
+    }
+
+    @Override
+    public Entity spawnEntity(int type, EntityPosition position, long ownerId) {
+        return workingSet.getEntities().spawnEntity(type, position, ownerId);
+    }
+
+    @Override
+    public Optional<Entity> findEntity(long entityId, BlockPosition hint) {
+        EntityOperations entities = workingSet.getEntities();
+        return Optional.ofNullable(entities.traceEntry(entityId, hint.getChunkId()))
+                .map(entities::createAccess);
+    }
+
+    @Override
+    public List<Entity> listEntities(BlockPosition corner, BlockPosition oppositeCorner) {
+        return workingSet.getEntities().listEntities(corner, oppositeCorner);
+    }
+
+    @Override
+    public List<Entity> listEntitiesNear(EntityPosition center, int radiusBlocks) {
+        return workingSet.getEntities().listEntitiesNear(center, radiusBlocks);
+    }
+
+    @Override
+    public List<ItemStack> removeEntity(long entityId, BlockPosition hint) {
+        return workingSet.getEntities().removeEntity(((EntityAccess) getEntity(entityId, hint)).getEntry());
+    }
+
+    @Override
+    public List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks) {
+        return new PlayerPositionAccess(workingSet).listPlayersNear(center, radiusBlocks);
+    }
+
+    @Override
+    public Optional<PlayerPosition> findPlayerPosition(long playerId) {
+        return new PlayerPositionAccess(workingSet).findPosition(playerId);
     }
 
     void setReply(byte[] payload, int maxBytes) {

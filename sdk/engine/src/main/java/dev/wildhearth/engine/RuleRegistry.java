@@ -2,6 +2,7 @@ package dev.wildhearth.engine;
 
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
+import dev.wildhearth.api.EntityRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
@@ -9,6 +10,7 @@ import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.SessionRule;
 import dev.wildhearth.api.SpawnRule;
 import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.GameContent;
@@ -36,6 +38,9 @@ public final class RuleRegistry implements GameRegistry {
     private final IntSet ruleIds = new IntOpenHashSet();
     private final List<Registration<Interceptor>> interceptors = new ArrayList<>();
     private final Int2ObjectMap<Registration<BlockRule>> blockRulesByType = new Int2ObjectOpenHashMap<>();
+    private final List<Registration<SessionRule>> loginRules = new ArrayList<>();
+    private final List<Registration<SessionRule>> logoutRules = new ArrayList<>();
+    private final Int2ObjectMap<EntityType> entityTypes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<BlockDefinition> blocks = new Int2ObjectAVLTreeMap<>();
     private final Int2ObjectMap<ItemDefinition> items = new Int2ObjectAVLTreeMap<>();
 
@@ -46,12 +51,16 @@ public final class RuleRegistry implements GameRegistry {
     private final GameContent content;
     private @Nullable Registration<SpawnRule> spawnRule;
     private boolean hasMovementCheck;
+    private boolean needsPlayerPositions;
+    private int maxActivationRadiusBlocks;
 
     public RuleRegistry(Iterable<? extends GamePlugin> plugins) {
         plugins.forEach(plugin -> plugin.registerRules(this));
         applyReplacements(actions, actionReplacements, "no action to replace: ruleId=");
         applyReplacements(blocks, blockReplacements, "no block to replace: type=");
         interceptors.sort(Comparator.comparingInt(Registration::ruleId));
+        loginRules.sort(Comparator.comparingInt(Registration::ruleId));
+        logoutRules.sort(Comparator.comparingInt(Registration::ruleId));
         content = new GameContent(List.copyOf(blocks.values()), List.copyOf(items.values()), hasMovementCheck);
     }
 
@@ -96,6 +105,25 @@ public final class RuleRegistry implements GameRegistry {
     }
 
     @Override
+    public void addEntityRule(
+            int ruleId, int entityType, int periodTicks, int activationRadiusBlocks, EntityRule rule) {
+        reserveId(ruleId, rule);
+        EntityOperations.requireValidType(entityType);
+        putOnce(
+                entityTypes,
+                entityType,
+                new EntityType(new Registration<>(ruleId, rule), periodTicks, activationRadiusBlocks),
+                "entity has two rules: entityType=");
+        maxActivationRadiusBlocks = Math.max(maxActivationRadiusBlocks, activationRadiusBlocks);
+        enablePlayerPositions();
+    }
+
+    @Override
+    public void enablePlayerPositions() {
+        needsPlayerPositions = true;
+    }
+
+    @Override
     public void setSpawnRule(int ruleId, SpawnRule rule) {
         if (spawnRule != null) {
             throw new IllegalArgumentException(
@@ -103,6 +131,18 @@ public final class RuleRegistry implements GameRegistry {
         }
         reserveId(ruleId, rule);
         spawnRule = new Registration<>(ruleId, rule);
+    }
+
+    @Override
+    public void addLoginRule(int ruleId, SessionRule rule) {
+        reserveId(ruleId, rule);
+        loginRules.add(new Registration<>(ruleId, rule));
+    }
+
+    @Override
+    public void addLogoutRule(int ruleId, SessionRule rule) {
+        reserveId(ruleId, rule);
+        logoutRules.add(new Registration<>(ruleId, rule));
     }
 
     @Override
@@ -146,8 +186,34 @@ public final class RuleRegistry implements GameRegistry {
         return interceptors;
     }
 
+    public boolean hasSessionRules() {
+        return !loginRules.isEmpty() || !logoutRules.isEmpty();
+    }
+
+    List<Registration<SessionRule>> getLoginRules() {
+        return loginRules;
+    }
+
+    List<Registration<SessionRule>> getLogoutRules() {
+        return logoutRules;
+    }
+
     Optional<Registration<SpawnRule>> findSpawnRule() {
         return Optional.ofNullable(spawnRule);
+    }
+
+    public boolean needsPlayerPositions() {
+        return needsPlayerPositions;
+    }
+
+    /** Returns 0 if there is no entity rule. */
+    public int getMaxActivationRadiusBlocks() {
+        return maxActivationRadiusBlocks;
+    }
+
+    @Nullable
+    EntityType findEntityType(int entityType) {
+        return entityTypes.get(entityType);
     }
 
     boolean hasBlockRules() {

@@ -1,11 +1,14 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityPosition;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
@@ -23,7 +26,10 @@ import dev.wildhearth.world.TerrainPlugins;
 import dev.wildhearth.world.TransientMessage;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,12 +37,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** An in-memory world for testing rules. It uses the production engine and terrain, and needs no cluster. */
 public final class TestWorld {
     private final TerrainGenerator generator;
     private final SortedMap<ResourceId, Resource> resources = new TreeMap<>();
     private final Engine engine;
+    private final TestPlayerPositions players = new TestPlayerPositions();
+    private final Map<ResourceId, EntitySchedule> entitySchedules = new HashMap<>();
     private final Environment environment = new Environment() {
         private long lastUniqueItemId;
 
@@ -53,6 +62,11 @@ public final class TestWorld {
         @Override
         public long allocateUniqueItemId() {
             return ++lastUniqueItemId;
+        }
+
+        @Override
+        public PlayerPositions getPlayerPositions() {
+            return players;
         }
 
         @Override
@@ -94,10 +108,68 @@ public final class TestWorld {
 
     /** Runs the spawn rule, if any, for {@code actor} at the default spawn position. A rejection fails the test. */
     public BlockPosition spawnPlayer(Actor actor) {
-        Optional<PlayerSpawn> spawn = engine.prepareSpawn(actor);
-        spawn.ifPresent(present -> requireSaved(executeEdit(present::getEdit)));
+        SessionEdit spawn = runSessionEdit(actor, SessionEdit::addSpawnRule);
         createPlayer(actor.playerId());
-        return spawn.map(PlayerSpawn::getPosition).orElse(actor.position());
+        return spawn.findSpawnPosition().orElse(actor.position());
+    }
+
+    /** Runs the login rules, and makes the player online. A rejection fails the test. */
+    public void logIn(Actor actor) {
+        runSessionEdit(actor, SessionEdit::addLoginRules);
+        setPlayerPosition(actor.playerId(), actor.position());
+    }
+
+    /** Makes the player offline, and runs the logout rules. A rejection fails the test. */
+    public void logOut(Actor actor) {
+        removePlayerPosition(actor.playerId());
+        runSessionEdit(actor, SessionEdit::addLogoutRules);
+    }
+
+    private SessionEdit runSessionEdit(Actor actor, Consumer<SessionEdit> ruleSelector) {
+        var edit = new SessionEdit(engine, actor);
+        ruleSelector.accept(edit);
+        requireSaved(executeEdit(edit::getEdit));
+        return edit;
+    }
+
+    /** Makes a player online at {@code position}, for entities and rules. Running an action does so too. */
+    public void setPlayerPosition(long playerId, BlockPosition position) {
+        createPlayer(playerId);
+        players.setPosition(playerId, position);
+    }
+
+    /** Makes a player offline. */
+    public void removePlayerPosition(long playerId) {
+        players.removePlayer(playerId);
+    }
+
+    /** Returns the entities of the whole world, by ascending id. */
+    public List<EntityState> listEntities() {
+        return resources.values().stream()
+                .flatMap(resource -> resource instanceof Chunk chunk
+                        ? chunk.getEntities().asMap().values().stream()
+                        : Stream.empty())
+                .sorted(Comparator.comparingLong(EntityState::id))
+                .toList();
+    }
+
+    /** Returns what {@code body} reads of an entity, wherever it is. The test fails if the entity does not exist. */
+    public <T> T queryEntity(long entityId, Function<Entity, T> body) {
+        return query(transaction -> body.apply(
+                transaction.getEntity(entityId, getEntityPosition(entityId).toBlockPosition())));
+    }
+
+    /** The test fails if the entity does not exist. */
+    public EntityPosition getEntityPosition(long entityId) {
+        for (Resource resource : resources.values()) {
+            if (resource instanceof Chunk chunk) {
+                EntityState entity = chunk.getEntities().get(chunk.getEntities().findKey(entityId));
+                if (entity != null) {
+                    return entity.computePosition(chunk.getId(), tick);
+                }
+            }
+        }
+        throw new AssertionError("no entity: entityId=" + entityId);
     }
 
     /** Returns where a rule has last teleported the player. */
@@ -124,6 +196,7 @@ public final class TestWorld {
     /** Runs a player's edit, which is rejected unless the world has {@code expectedBlocks}. */
     public Outcome runAction(Actor actor, int actionId, byte[] payload, List<ExpectedBlock> expectedBlocks) {
         createPlayer(actor.playerId());
+        players.setPosition(actor.playerId(), actor.position());
         long sequenceNumber = ++lastSequenceNumber;
         lastReply = PlayerRecord.NO_REPLY;
         return executeEdit(() -> engine.prepareAction(actor, sequenceNumber, actionId, payload, expectedBlocks, false));
@@ -192,7 +265,7 @@ public final class TestWorld {
         return query(transaction -> transaction.getContainer(position).countItems(ItemStack.of(itemType, 1)));
     }
 
-    /** Advances time, runs each machine step and block update that becomes due, and returns their outcomes. */
+    /** Advances time, runs each step, block update and crossing that becomes due, and returns their outcomes. */
     public List<Outcome> advanceTicks(int tickCount) {
         var outcomes = new ArrayList<Outcome>();
         for (int count = 0; count < tickCount; count++) {
@@ -201,6 +274,7 @@ public final class TestWorld {
                 if (resource instanceof Chunk chunk) {
                     runDueMachines(chunk, outcomes);
                     runDueUpdates(chunk, outcomes);
+                    runDueEntityEdits(chunk, outcomes);
                 }
             }
         }
@@ -234,6 +308,17 @@ public final class TestWorld {
             if (result instanceof ExecutionResult.Rejected rejected) {
                 runEdit(() ->
                         update.prepareRejection(rejected.isFault(), new ResourceSet(engine.getWorld(), chunk.getId())));
+            }
+            outcomes.add(toOutcome(result));
+        }
+    }
+
+    private void runDueEntityEdits(Chunk chunk, List<Outcome> outcomes) {
+        EntitySchedule schedule = entitySchedules.computeIfAbsent(chunk.getId(), _ -> new EntitySchedule());
+        for (EntityEdit edit : schedule.planEdits(engine, chunk, tick, players).dueEdits()) {
+            ExecutionResult result = runEdit(() -> edit.prepareRun(engine));
+            if (result instanceof ExecutionResult.Rejected && edit instanceof EntityEdit.Crossing crossing) {
+                runEdit(() -> crossing.prepareStop(engine));
             }
             outcomes.add(toOutcome(result));
         }

@@ -99,7 +99,9 @@ record UndoPauses(WorkingSet workingSet) {
         int entryCount = undoLog.size();
         for (int index = 0; index < entryCount; index++) {
             WorkingSet.UndoEntry entry = undoLog.get(index);
-            if (!(entry.inverse() instanceof Mutation.SetSlot || entry.inverse() instanceof Mutation.SetBlockUpdate)) {
+            if (!(entry.inverse() instanceof Mutation.SetSlot
+                    || entry.inverse() instanceof Mutation.SetBlockUpdate
+                    || UndoKeys.isEntityProgress(entry.inverse()))) {
                 recordWrite(entry.resource(), entry.inverse());
             }
         }
@@ -152,9 +154,9 @@ record UndoPauses(WorkingSet workingSet) {
         return location.dataKey().isPresent() ? WRITTEN_KEY_HASHES : WRITTEN_BLOCKS;
     }
 
-    /** A collision of two keys makes this command skip an edit, which a later command reverts. */
+    /** A collision of two keys, or of an entity with another or with a block, makes this command skip an edit, which a later command reverts. */
     private static int computeBitIndex(Location location) {
-        return location.dataKey().map(key -> key.hashCode() & 0xFFFF).orElse(location.blockIndex());
+        return location.dataKey().map(String::hashCode).orElse(location.blockIndex()) & 0xFFFF;
     }
 
     private static boolean hasPause(Resource resource, long runId) {

@@ -1,9 +1,12 @@
 package dev.wildhearth.engine;
 
 import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.codec.ClusterVersionException;
 import dev.wildhearth.world.BlockDataTable;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityTable;
+import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Mutation.Reversible;
 import dev.wildhearth.world.Mutation.SetContainer;
@@ -32,6 +35,8 @@ final class WorkingSet {
     private static final int MAX_FIXED_MUTATION_BYTES = 32;
 
     private static final int TYPICAL_MUTATION_BYTES = 8;
+    private static final int MAX_FIXED_ENTITY_BYTES = 48;
+    private static final int MAX_SEGMENT_BYTES = 12;
 
     /** An empty container is a small mutation, but occupies memory. */
     private static final int MAX_ADDED_BYTES = 16 << 20;
@@ -45,10 +50,14 @@ final class WorkingSet {
     final WorldSettings world;
     final Environment environment;
     final RuleRegistry rules;
+    final Quotas quotas;
     final ItemLedger ledger = new ItemLedger();
     RuleOutput output = RuleOutput.NONE;
 
-    /** The player whose machine makes this run, or 0. It is set before the rule is applied. */
+    /** See {@link QuotaLedger#payerId}. */
+    long payerId;
+
+    /** The player whose machine or entity makes this run, or 0. It is set before the rule is applied. */
     long machineOwnerId;
 
     /** The block whose rule makes this run. */
@@ -57,6 +66,9 @@ final class WorkingSet {
 
     /** The length of the undo log when the rule of {@link #updatedPosition} returned. */
     int blockRuleMutationCount;
+
+    /** The length of the undo log that interceptors have seen. A login has several rules. */
+    int interceptedCount;
 
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
@@ -70,6 +82,10 @@ final class WorkingSet {
     private long encodedBytes;
     private long addedBytes;
     private boolean hasInstallations;
+
+    /** Allocated when the run first uses an entity. */
+    private @Nullable EntityOperations entities;
+
     private int accessCount;
 
     /** The first resource that the run could not use. */
@@ -80,7 +96,8 @@ final class WorkingSet {
 
     private boolean isClosed;
 
-    WorkingSet(WorldSettings world, RuleRegistry rules, ResourceSet resources, Environment environment) {
+    WorkingSet(WorldSettings world, RuleRegistry rules, Quotas quotas, ResourceSet resources, Environment environment) {
+        this.quotas = quotas;
         this.rules = rules;
         this.world = world;
         this.resources = resources;
@@ -105,6 +122,30 @@ final class WorkingSet {
     /** Adds a chunk to those that a restart loads. */
     void declareChunkWithBlocks(BlockPosition position) {
         resources.addChunkWithBlocks(position);
+    }
+
+    /** Adds a resource to those that a restart loads. */
+    void declareResource(ResourceId resourceId) {
+        resources.addResource(resourceId, false);
+    }
+
+    EntityOperations getEntities() {
+        if (entities == null) {
+            entities = new EntityOperations(this);
+        }
+        return entities;
+    }
+
+    /** Returns false only if the run has added no entity to a chunk, and removed none. */
+    boolean hasEntityAccess() {
+        return entities != null;
+    }
+
+    void requireClusterVersion(String feature, int requiredVersion) {
+        int version = environment.getClusterVersion();
+        if (version < requiredVersion) {
+            throw new RejectionException(ClusterVersionException.formatMessage(feature, requiredVersion, version));
+        }
     }
 
     Resource getResourceWithCustomData(ResourceId resourceId) {
@@ -171,6 +212,7 @@ final class WorkingSet {
         if (!rules.getInterceptors().isEmpty()) {
             countAccess();
             new InterceptorChain(this).runInterceptors(rules.getInterceptors(), origin);
+            interceptedCount = undoLog.size();
         }
     }
 
@@ -206,7 +248,9 @@ final class WorkingSet {
             ResourceId resourceId = entry.resource().getId();
             if (entry.inverse() instanceof SetMachine set) {
                 originals.putIfAbsent(new Installation(resourceId, set.blockIndex(), true), entry);
-            } else if (entry.inverse() instanceof SetContainer set && resourceId.isChunk()) {
+            } else if (entry.inverse() instanceof SetContainer set
+                    && resourceId.isChunk()
+                    && !EntityTable.isEntityKey(set.containerKey())) {
                 originals.putIfAbsent(new Installation(resourceId, set.containerKey(), false), entry);
             }
         }
@@ -216,10 +260,16 @@ final class WorkingSet {
     /** Checks item conservation and returns the changes. */
     ExecutionResult.Applied commit() {
         countAccess();
+        if (entities != null) {
+            entities.requireFinishedOperations();
+        }
         ledger.requireBalance();
         var blockEvents = new BlockEvents(this);
         blockEvents.removeUpdatesWithoutRule();
         blockEvents.reportScheduledUpdates();
+        if (entities != null) {
+            entities.reportMotions();
+        }
         isClosed = true;
         long logBytes = deltaBytes - (long) undoLog.size() * (MAX_FIXED_MUTATION_BYTES - TYPICAL_MUTATION_BYTES);
         return new ExecutionResult.Applied(changes, logBytes, addedBytes, machineOwnerId, output);
@@ -279,7 +329,17 @@ final class WorkingSet {
                 set.machine()
                         .map(machine -> 3L * machine.label().length() + machine.configuration().length)
                         .orElse(0L);
+            case Mutation.SetEntityData set -> 3L * set.key().length() + set.value().length;
+            case Mutation.SetEntity set ->
+                set.entity()
+                        .map(entity -> MAX_FIXED_ENTITY_BYTES + computeMotionBytes(entity.motion()))
+                        .orElse(0L);
+            case Mutation.SetEntityMotion set -> computeMotionBytes(set.motion());
             default -> 0;
         };
+    }
+
+    private static long computeMotionBytes(Motion motion) {
+        return (long) MAX_SEGMENT_BYTES * motion.segments().size();
     }
 }

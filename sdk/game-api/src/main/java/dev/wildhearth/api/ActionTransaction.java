@@ -21,6 +21,16 @@ public interface ActionTransaction extends Transaction, Authorization {
         return container;
     }
 
+    /** Returns the container of {@code entity} if that is in reach and the container is not another player's, or rejects the edit. */
+    default Inventory openContainer(Entity entity) {
+        requireReach(entity.getBlockPosition());
+        Inventory container = entity.getContainer();
+        if (!getActor().canAccess(container.getSpec())) {
+            throw new RejectionException("container belongs to another player: entityId=" + entity.getId());
+        }
+        return container;
+    }
+
     /** Sets up to 1 KiB that the player receives with the outcome {@code SAVED}. It is stored, so a resend gets it too. */
     void setReply(byte[] payload);
 }

@@ -30,8 +30,24 @@ public interface GameRegistry {
     /** Adds the rule of all blocks of {@code blockTypes}. A type has at most one rule, and air has none. */
     void addBlockRule(int ruleId, Set<Integer> blockTypes, BlockRule rule);
 
+    /**
+     * Adds the rule of all entities of {@code entityType}, and enables players' positions. A type has at most one rule.
+     *
+     * @param activationRadiusBlocks from 1 to 128; an entity makes no step unless a player is within this distance
+     */
+    void addEntityRule(int ruleId, int entityType, int periodTicks, int activationRadiusBlocks, EntityRule rule);
+
+    /** Makes gateways send players' positions to the workers, for {@link Transaction#listPlayersNear}. */
+    void enablePlayerPositions();
+
     /** Sets the rule for new players. Only one plug-in may set it. */
     void setSpawnRule(int ruleId, SpawnRule rule);
+
+    /** Adds a rule that commits with each login, after the spawn rule. Such rules run in ascending order of id. */
+    void addLoginRule(int ruleId, SessionRule rule);
+
+    /** Adds a rule that commits when a connection has closed or, if its gateway has failed, with the next login. */
+    void addLogoutRule(int ruleId, SessionRule rule);
 
     /** Makes gateways stop players at {@linkplain BlockDefinition#isSolid solid} blocks. */
     void enableMovementCheck();

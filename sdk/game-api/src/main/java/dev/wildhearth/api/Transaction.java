@@ -3,6 +3,7 @@ package dev.wildhearth.api;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
@@ -121,4 +122,46 @@ public interface Transaction {
     void setPublicState(long playerId, byte[] state);
 
     byte[] getPublicState(long playerId);
+
+    /**
+     * Creates a resting entity of a positive {@code type}. It belongs to the edit's author: the actor, unless that is an
+     * administrator, or the owner of the machine or entity whose step this is.
+     */
+    Entity spawnEntity(int type, EntityPosition position);
+
+    /** Creates an entity that belongs to the player {@code ownerId}, or to {@link Entity#NO_OWNER}. */
+    Entity spawnEntity(int type, EntityPosition position, long ownerId);
+
+    /**
+     * Returns the entity if it is in the chunk of {@code hint}, or has left that within the last 10 s. So an empty result
+     * proves no removal unless the hint is that recent.
+     */
+    Optional<Entity> findEntity(long entityId, BlockPosition hint);
+
+    /** Like {@link #findEntity}, but rejects the edit if that finds nothing. */
+    default Entity getEntity(long entityId, BlockPosition hint) {
+        return findEntity(entityId, hint).orElseThrow(() -> new RejectionException("no entity: entityId=" + entityId));
+    }
+
+    /** Returns the entities in the box that includes both corners, by ascending id. The edit uses all chunks of the box. */
+    List<Entity> listEntities(BlockPosition corner, BlockPosition oppositeCorner);
+
+    /** Returns the entities within {@code radiusBlocks} of {@code center}, nearest first. */
+    List<Entity> listEntitiesNear(EntityPosition center, int radiusBlocks);
+
+    /** Removes an entity and returns its items, which the rule must store elsewhere or declare as destroyed. */
+    List<ItemStack> removeEntity(long entityId, BlockPosition hint);
+
+    default List<ItemStack> removeEntity(Entity entity) {
+        return removeEntity(entity.getId(), entity.getBlockPosition());
+    }
+
+    /**
+     * Returns the online players within {@code radiusBlocks}, nearest first. It needs {@link
+     * GameRegistry#enablePlayerPositions}, and may reject the edit if the radius reaches over 128 blocks from the edit's anchor.
+     */
+    List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks);
+
+    /** Returns an online player's position. It may be empty for one who is over 128 blocks from the edit's anchor. */
+    Optional<PlayerPosition> findPlayerPosition(long playerId);
 }

@@ -6,6 +6,7 @@ import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The difference that a rule has made at one position. A change that the same rule has reverted is not reported. */
 public sealed interface WorldChange {
@@ -33,4 +34,30 @@ public sealed interface WorldChange {
     /** A machine was started, replaced or removed. */
     record MachineChange(BlockPosition position, Optional<Machine> previousMachine, Optional<Machine> machine)
             implements WorldChange {}
+
+    /**
+     * What happened to one entity in one chunk. A move to another chunk is therefore two changes.
+     *
+     * @param position where the entity is, or was before it left the chunk
+     * @param changedKeys the keys of its data that have other values in this chunk
+     * @param addedItems as for a {@link ContainerChange}; the items that arrive with the entity count too
+     */
+    record EntityChange(
+            BlockPosition position,
+            long entityId,
+            int entityType,
+            Kind kind,
+            boolean changesMotion,
+            Set<String> changedKeys,
+            List<ItemStack> addedItems,
+            List<ItemStack> removedItems)
+            implements WorldChange {
+        public enum Kind {
+            SPAWNED,
+            ARRIVED,
+            UPDATED,
+            DEPARTED,
+            REMOVED
+        }
+    }
 }

@@ -31,6 +31,7 @@ public final class Chunk extends Resource {
     private @Nullable Terrain terrain;
     private BlockDataTable blockData = BlockDataTable.EMPTY;
     private BlockUpdateQueue blockUpdates = BlockUpdateQueue.EMPTY;
+    private EntityTable entities = EntityTable.EMPTY;
     /** The version of the last edit that set a block. */
     long blockVersion;
 
@@ -165,6 +166,11 @@ public final class Chunk extends Resource {
         return blockUpdates;
     }
 
+    /** The result is valid until the next mutation. */
+    public EntityTable getEntities() {
+        return entities;
+    }
+
     @Override
     public long estimateHeapBytes() {
         long terrainBytes = terrain == null ? 0 : terrain.estimateHeapBytes();
@@ -184,6 +190,7 @@ public final class Chunk extends Resource {
             case Mutation.RecordMachineStep(int blockIndex, long tick) -> recordMachineStep(blockIndex, tick);
             case Mutation.RecordInstallation(int blockIndex, long playerId) ->
                 setInstallation(new ContainerInstallation(blockIndex, version + 1, playerId));
+            case Mutation.OfEntity change -> applyEntityMutation(change);
             default -> super.apply(mutation);
         }
     }
@@ -215,6 +222,7 @@ public final class Chunk extends Resource {
             case SetBlockData set ->
                 new SetBlockData(set.blockIndex(), set.key(), blockData.getValue(set.blockIndex(), set.key()));
             case SetBlockUpdate set -> new SetBlockUpdate(set.blockIndex(), blockUpdates.getDueTick(set.blockIndex()));
+            case Mutation.OfEntity change -> entities.computeInverse(change);
             default -> super.computeInverse(mutation);
         };
     }
@@ -263,6 +271,13 @@ public final class Chunk extends Resource {
         BlockUpdateQueue updates = blockUpdates.isEmpty() ? new BlockUpdateQueue() : blockUpdates;
         updates.applyChange(change);
         blockUpdates = updates.isEmpty() ? BlockUpdateQueue.EMPTY : updates;
+    }
+
+    private void applyEntityMutation(Mutation.OfEntity change) {
+        if (entities.isUnused()) {
+            entities = new EntityTable();
+        }
+        contentBytes += entities.applyMutation(change);
     }
 
     private static int computeMachineBytes(@Nullable Machine machine) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.world;
 
+import dev.wildhearth.codec.Since;
 import dev.wildhearth.codec.Tag;
 import java.util.Optional;
 
@@ -29,7 +30,7 @@ public sealed interface Mutation {
         }
     }
 
-    /** Sets a slot. {@code containerKey} is a block index, or {@link PlayerRecord#INVENTORY_KEY}. */
+    /** Sets a slot. {@code containerKey} is a block index, an entity's key, or {@link PlayerRecord#INVENTORY_KEY}. */
     @Tag(MutationCodec.SET_SLOT)
     record SetSlot(int containerKey, int slotIndex, ItemStack stack) implements Reversible {}
 
@@ -87,4 +88,27 @@ public sealed interface Mutation {
     /** Stores the reply of a player's saved edit, for as long as its outcome. */
     @Tag(25)
     record RecordReply(long sequenceNumber, byte[] payload) implements Mutation {}
+
+    /** A change to a chunk's {@link EntityTable}. */
+    @Since(EntityState.CLUSTER_VERSION)
+    sealed interface OfEntity extends Reversible {}
+
+    /** Adds an entity to a chunk, or removes it. The same edit adds or removes its data and its container. */
+    @Tag(30)
+    record SetEntity(int entityKey, Optional<EntityState> entity) implements OfEntity {}
+
+    @Tag(31)
+    record SetEntityMotion(int entityKey, Motion motion) implements OfEntity {}
+
+    /** Sets an entry of an entity's data. An empty {@code value} removes it. */
+    @Tag(32)
+    record SetEntityData(int entityKey, String key, byte[] value) implements OfEntity {}
+
+    /** Records that an entity has made its step of {@code tick}. */
+    @Tag(33)
+    record SetEntityStepTick(int entityKey, long tick) implements OfEntity {}
+
+    /** Records or forgets where an entity has gone, so that a client's outdated chunk still leads to it. */
+    @Tag(34)
+    record SetEntityDeparture(long entityId, Optional<EntityTable.Departure> departure) implements OfEntity {}
 }

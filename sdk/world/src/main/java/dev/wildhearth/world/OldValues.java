@@ -38,6 +38,8 @@ public final class OldValues {
                     case SetSlot inverse -> STACK_CODEC.write(buffer, inverse.stack());
                     case SetCustomData inverse ->
                         writeDifference(buffer, ((SetCustomData) mutation).value(), inverse.value());
+                    case Mutation.SetEntityStepTick inverse ->
+                        buffer.writeLong(((Mutation.SetEntityStepTick) mutation).tick() - inverse.tick());
                     case Reversible inverse -> MUTATION_CODEC.write(buffer, inverse);
                 }
             }
@@ -56,6 +58,8 @@ public final class OldValues {
                         case SetBlock set -> new SetBlock(set.blockIndex(), reader.readInt());
                         case SetSlot set -> new SetSlot(set.containerKey(), set.slotIndex(), STACK_CODEC.read(reader));
                         case SetCustomData set -> new SetCustomData(set.key(), readDifference(reader, set.value()));
+                        case Mutation.SetEntityStepTick set ->
+                            new Mutation.SetEntityStepTick(set.entityKey(), set.tick() - reader.readLong());
                         default -> (Reversible) MUTATION_CODEC.read(reader);
                     });
         }

@@ -25,6 +25,9 @@ public final class PlayerRecord extends Resource {
 
     public static final int MAX_PUBLIC_STATE_BYTES = 128;
 
+    /** The custom data that is present from the run of a player's login rules until that of the logout rules. */
+    public static final String SESSION_KEY = "wildhearth/session";
+
     /** The reply of an edit whose rule has set none. */
     public static final byte[] NO_REPLY = {};
 

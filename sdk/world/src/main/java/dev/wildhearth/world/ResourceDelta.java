@@ -31,6 +31,9 @@ public record ResourceDelta(
     public record Cause(long playerId, long sequenceNumber, int ruleId, int deltaCount, long machineOwnerId) {
         public static final int UNDO_RULE_ID = 999;
 
+        /** The edit with which a worker moves an entity to the chunk that it has reached, or stops it at the border. */
+        public static final int CROSSING_RULE_ID = 998;
+
         public Cause(long playerId, long sequenceNumber, int ruleId, int deltaCount) {
             this(playerId, sequenceNumber, ruleId, deltaCount, 0);
         }

@@ -5,6 +5,7 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.codec.Since;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Mutation.RecordOutcome;
 import dev.wildhearth.world.Mutation.SetBlock;
@@ -64,6 +65,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     @Tag(27)
     record ChunkDetailsWithInstallations(
             ChunkDetailsWithMachineTicks details, List<ContainerInstallation> installations) implements Details {}
+
+    @Tag(28)
+    @Since(EntityState.CLUSTER_VERSION)
+    record ChunkDetailsWithEntities(ChunkDetailsWithInstallations details, EntityTable.Contents entities)
+            implements Details {}
 
     @Tag(25)
     record NamedRecordDetails() implements Details {}
@@ -140,6 +146,8 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         Resource decoded = Resource.createInitial(resourceId);
         Details storedDetails = decodeState(decoded);
         Details baseDetails = switch (storedDetails) {
+            case ChunkDetailsWithEntities withEntities ->
+                withEntities.details().details().details();
             case ChunkDetailsWithInstallations withInstallations ->
                 withInstallations.details().details();
             case ChunkDetailsWithMachineTicks withTicks -> withTicks.details();
@@ -226,7 +234,8 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         if (chunk.getBlockData().isEmpty()
                 && chunk.getBlockUpdates().isEmpty()
                 && machineTicks.isEmpty()
-                && installations.isEmpty()) {
+                && installations.isEmpty()
+                && chunk.getEntities().isUnused()) {
             return details;
         }
         var extended = new ExtendedChunkDetails(
@@ -234,6 +243,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
                 chunk.getBlockData().listEntries(""),
                 chunk.getBlockUpdates().listUpdates());
         var withTicks = new ChunkDetailsWithMachineTicks(extended, machineTicks);
+        if (!chunk.getEntities().isUnused()) {
+            return new ChunkDetailsWithEntities(
+                    new ChunkDetailsWithInstallations(withTicks, installations),
+                    chunk.getEntities().captureContents());
+        }
         if (!installations.isEmpty()) {
             return new ChunkDetailsWithInstallations(withTicks, installations);
         }
@@ -268,6 +282,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             when resource instanceof Chunk chunk -> {
                 restoreDetails(chunk, withTicks);
                 installations.forEach(chunk::setInstallation);
+            }
+            case ChunkDetailsWithEntities(var withInstallations, var entities)
+            when resource instanceof Chunk chunk -> {
+                restoreDetails(chunk, withInstallations);
+                EntityTable.listMutations(entities).forEach(chunk::apply);
             }
             case PlayerDetails details when resource instanceof PlayerRecord player -> restorePlayer(player, details);
             case PlayerDetailsWithTravelOrigin(var details, var travelOrigin)

@@ -25,6 +25,7 @@ import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Teleport;
 import java.time.Duration;
@@ -296,7 +297,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
         services.router().getContent().removeListener(contentListener);
         services.presence().removePlayer(presence);
         services.messages().removeRecipient(recipient);
-        positionSaver.savePosition(onLoggedOut);
+        positionSaver.savePosition(services.clusterVersion().getAsInt() >= EntityState.CLUSTER_VERSION, onLoggedOut);
     }
 
     private boolean trySendMessage(GameMessage message) {

@@ -91,6 +91,7 @@ public final class Gateway implements Server {
                 loop,
                 settings,
                 world,
+                context::getClusterVersion,
                 new Authenticator(loop, world, tokenVerifier),
                 players,
                 logins,
@@ -108,6 +109,8 @@ public final class Gateway implements Server {
                 new FlushScheduler(loop, settings.readInterval(), flushDelay, commitClock),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
+        services.presence()
+                .startServingWorkers(context, placement, services.views().getWorldTime()::recordReading);
         storeIsolation = new StoreIsolationDetector(
                 loop, services.router(), services.views()::computeReachability, this::releasePlayers);
         loop.scheduleRepeating(PlayerSession.CHECK_PERIOD, () -> {

@@ -15,6 +15,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all connections of one gateway share. */
@@ -22,6 +23,7 @@ record GatewayServices(
         EventLoop loop,
         GatewaySettings settings,
         WorldSettings world,
+        IntSupplier clusterVersion,
         Authenticator authenticator,
         PlayerRegistry players,
         LoginQueue logins,

@@ -110,6 +110,11 @@ final class PositionSaver {
 
     /** Saves the position after the admitted edits. */
     void savePosition(Runnable onAnswered) {
+        savePosition(false, onAnswered);
+    }
+
+    /** With {@code isLogout}, which needs cluster version 2, the worker also runs the logout rules. */
+    void savePosition(boolean isLogout, Runnable onAnswered) {
         long playerId = movement.getActor().playerId();
         SetTravelOrigin origin = movement.createTravelOrigin();
         long teleportNumber = movement.getCompletedTeleportNumber();
@@ -120,7 +125,7 @@ final class PositionSaver {
         requests.addRequest(new PendingRequest(savedPosition.getChunkId()) {
             @Override
             protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
-                return new PlayerRequest.SavePosition(requestId, playerId, epoch, origin, teleportNumber);
+                return new PlayerRequest.SavePosition(requestId, playerId, epoch, origin, teleportNumber, isLogout);
             }
 
             @Override

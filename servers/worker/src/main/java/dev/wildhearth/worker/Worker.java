@@ -16,12 +16,15 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.MessagePublisher;
+import dev.wildhearth.worker.context.PositionFeed;
+import dev.wildhearth.worker.context.RuleInputs;
 import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.UndoOperationWatch;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.worker.machine.BlockUpdateScheduler;
+import dev.wildhearth.worker.machine.EntityScheduler;
 import dev.wildhearth.worker.machine.MachineScheduler;
 import dev.wildhearth.worker.machine.TickClock;
 import dev.wildhearth.worker.player.GatewayConnection;
@@ -53,6 +56,7 @@ public final class Worker implements Server {
     private final TickClock clock;
     private final MachineScheduler machines;
     private final BlockUpdateScheduler blockUpdates;
+    private final EntityScheduler entities;
     private final RolloutFollower rollout;
     private @Nullable WorkerSession session;
     private boolean isWarm;
@@ -69,8 +73,10 @@ public final class Worker implements Server {
             RuleSource ruleSource,
             WorkerClients clients) {
         var messages = new MessagePublisher(context);
+
         LockSession lockSession = clients.lockSessionFactory().apply(new LockEvents());
         worldClock = lockSession.getWorldClock();
+        var positions = new PositionFeed(context, clients.placement(), worldClock);
         worker = new WorkerContext(
                 context.nodeId(),
                 context.loop(),
@@ -82,6 +88,7 @@ public final class Worker implements Server {
                 clients.resourceReader(),
                 clients.placement(),
                 messages,
+                new RuleInputs(context::getClusterVersion, positions),
                 new SuspendedOwners(context.loop(), worldClock, clients.resourceReader()),
                 new UndoOperationWatch(context.loop(), clients.resourceReader(), context.metrics()),
                 new EditFailures(context.loop(), context.metrics(), this::replaceSession),
@@ -95,7 +102,8 @@ public final class Worker implements Server {
         clock = new TickClock(context.loop(), worldClock);
         reportStorageReachability();
         blockUpdates = new BlockUpdateScheduler(worker, clock);
-        machines = new MachineScheduler(worker, clock, clients.machineIndex(), blockUpdates);
+        entities = new EntityScheduler(worker, clock, positions);
+        machines = new MachineScheduler(worker, clock, clients.machineIndex(), blockUpdates, entities);
         clock.startTicking(this::runTick);
         context.loop().scheduleRepeating(USABILITY_REPORT_PERIOD, () -> reportUsability(messages.probeGateways()));
         worker.placement().addListener(() -> rollout.followRollout(session));
@@ -211,12 +219,14 @@ public final class Worker implements Server {
         if (!worldClock.isSet()) {
             return;
         }
+        entities.refreshPositions();
         machines.startDueSteps(tick, session != null && worker.lockSession().isValid() ? session.stepContext : null);
         if (session == null) {
             return;
         }
         if (worker.lockSession().isValid()) {
             blockUpdates.startDueVisits(tick, session.stepContext);
+            entities.startDueVisits(tick, session.stepContext);
         }
         session.runTick();
         if (session != null && tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {
@@ -284,7 +294,7 @@ public final class Worker implements Server {
                 lastReportTick = clock.getCurrentTick();
                 worker.commitStream().startSession(sessionId);
                 worker.undoOperation().discardCopy();
-                session = new WorkerSession(worker, blockUpdates, rollout, sessionId);
+                session = new WorkerSession(worker, blockUpdates, entities, rollout, sessionId);
                 rollout.followRollout(session);
                 updateWarmState();
             }

@@ -15,6 +15,7 @@ import dev.wildhearth.worker.routing.EditRouter;
 import dev.wildhearth.worker.routing.LoadTracker;
 import dev.wildhearth.worker.scheduling.BlockUpdateTimer;
 import dev.wildhearth.worker.scheduling.EditScheduler;
+import dev.wildhearth.worker.scheduling.EntityTimer;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.worker.scheduling.RuleRunner;
@@ -45,7 +46,12 @@ final class WorkerSession implements SliceListener {
     /** Since the last load report. */
     private boolean isOverloaded;
 
-    WorkerSession(WorkerContext worker, BlockUpdateTimer updateTimer, RolloutFollower rollout, SessionId sessionId) {
+    WorkerSession(
+            WorkerContext worker,
+            BlockUpdateTimer updateTimer,
+            EntityTimer entityTimer,
+            RolloutFollower rollout,
+            SessionId sessionId) {
         this.sessionId = sessionId;
         this.rollout = rollout;
         this.worker = worker;
@@ -58,6 +64,8 @@ final class WorkerSession implements SliceListener {
                 leases,
                 load,
                 updateTimer,
+                entityTimer,
+                worker.ruleInputs(),
                 worker.suspendedOwners(),
                 worker.undoOperation(),
                 sessionId);

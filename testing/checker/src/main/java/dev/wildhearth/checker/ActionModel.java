@@ -77,6 +77,7 @@ final class ActionModel {
         changes.getItems().keySet().removeIf(holding -> totals.getOrDefault(holding.item(), 0L) == 0);
         Stream.of(changes.getBlocks(), changes.getContainers(), changes.getMachines(), changes.getData())
                 .forEach(Map::clear);
+        changes.getEntityMoves().clear();
         if (ruleId < GameDefinitions.FIRST_PLUGIN_RULE_ID) {
             changes.reportMismatch("rule is not defined: ruleId=" + ruleId);
         }

@@ -8,6 +8,7 @@ record CheckContext(
         MachineModel machines,
         PluginModel plugins,
         UndoModel undos,
+        EntityCensus entities,
         ItemCensus census,
         QuotaCensus quotas,
         Findings findings) {}

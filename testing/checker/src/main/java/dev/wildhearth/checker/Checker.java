@@ -67,6 +67,7 @@ public final class Checker {
                 new MachineModel(),
                 new PluginModel(),
                 new UndoModel(findings),
+                new EntityCensus(findings),
                 new ItemCensus(),
                 new QuotaCensus(findings),
                 findings);
@@ -121,6 +122,7 @@ public final class Checker {
                 checker.checkEdits();
             });
             context.batches().checkBatches(findings);
+            context.entities().checkEntities();
             if (hasAllRequests) {
                 context.census().checkTotals(findings);
                 context.quotas().checkTotals();

@@ -23,6 +23,9 @@ final class EditChanges {
 
     record DataKey(long resourceId, String key) {}
 
+    /** An entity entered {@code location}, or left it. */
+    record EntityMove(Location location, long entityId, boolean isArrival) {}
+
     /** Net changes; none is 0. */
     private final Map<Holding, Long> items = new LinkedHashMap<>(4);
     /** Each block's changes in order; no list is empty. */
@@ -31,6 +34,8 @@ final class EditChanges {
     private final Map<Location, Boolean> containers = new LinkedHashMap<>(2);
     private final Map<Location, Optional<MachineDefinition>> machines = new LinkedHashMap<>(2);
     private final Map<DataKey, DataChange> data = new LinkedHashMap<>(2);
+    private final List<EntityMove> entityMoves = new ArrayList<>(0);
+
     /** By item type: how many the action creates, or destroys if negative. */
     private final Map<Integer, Long> definedTotals = new HashMap<>(2);
 
@@ -63,6 +68,10 @@ final class EditChanges {
 
     Map<DataKey, DataChange> getData() {
         return data;
+    }
+
+    List<EntityMove> getEntityMoves() {
+        return entityMoves;
     }
 
     Map<Integer, Long> getDefinedTotals() {
@@ -140,11 +149,12 @@ final class EditChanges {
                         && blocks.isEmpty()
                         && containers.isEmpty()
                         && machines.isEmpty()
-                        && data.isEmpty())) {
+                        && data.isEmpty()
+                        && entityMoves.isEmpty())) {
             return Optional.ofNullable(mismatch);
         }
-        return Optional.of("unexplained changes: excessItems=%s blocks=%s containers=%s machines=%s data=%s"
-                .formatted(items, blocks, containers, machines, data.keySet()));
+        return Optional.of("unexplained changes: excessItems=%s blocks=%s containers=%s machines=%s data=%s entities=%s"
+                .formatted(items, blocks, containers, machines, data.keySet(), entityMoves));
     }
 
     private void addChange(long resourceId, Effect.Change change) {
@@ -159,7 +169,9 @@ final class EditChanges {
             case Effect.MachineChange machine ->
                 machines.put(new Location(resourceId, machine.index()), machine.machine());
             case DataChange entry -> data.putIfAbsent(new DataKey(resourceId, entry.key()), entry);
-            case Effect.OutcomeChange _, Effect.PrivateAccess _ -> {}
+            case Effect.EntityChange(int index, long entityId, boolean exists) ->
+                entityMoves.add(new EntityMove(new Location(resourceId, index), entityId, exists));
+            case Effect.OutcomeChange _, Effect.PrivateAccess _, Effect.EntityStep _ -> {}
         }
     }
 

@@ -33,4 +33,11 @@ record Effect(Commit commit, long resourceId, long token, List<Change> changes) 
     /** The delta changed or removed a private container or a conveyor. */
     @Tag(7)
     record PrivateAccess(int index, long ownerId, boolean removesContainer) implements Change {}
+
+    /** An entity entered the chunk at {@code index}, or left it. */
+    @Tag(8)
+    record EntityChange(int index, long entityId, boolean exists) implements Change {}
+
+    @Tag(9)
+    record EntityStep(long entityId, long tick) implements Change {}
 }

@@ -16,6 +16,8 @@ public enum Invariant {
     REJECTED_NOT_APPLIED,
     /** Item totals change only as the actions define, and no unique item exists twice. */
     ITEM_CONSERVATION,
+    /** From its spawn to its removal, an entity is in exactly one chunk at every position. No id is used twice. */
+    ENTITY_UNIQUENESS,
     /** Each resource has one history, the same on all replicas. */
     SINGLE_HISTORY,
     /** Every write has a token that was granted for its resource, and none follows a higher one. */

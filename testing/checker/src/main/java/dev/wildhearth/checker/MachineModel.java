@@ -34,6 +34,10 @@ final class MachineModel {
     /** The trail does not name a step's machine, so any machine that is linked to a changed container may explain it. */
     EditChanges explainStep(int ruleId, List<Effect> effects) {
         var changes = new EditChanges(effects);
+        if (ruleId == CrossingModel.RULE_ID) {
+            CrossingModel.expectCrossing(changes);
+            return changes;
+        }
         if (!MachineDefinition.isBuiltIn(ruleId)) {
             ActionModel.expectPluginRule(ruleId, changes);
             return changes;

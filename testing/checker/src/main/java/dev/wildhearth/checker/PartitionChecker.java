@@ -51,6 +51,7 @@ final class PartitionChecker {
                 initialIds.add(state.resourceId());
                 resources.put(state.resourceId(), new ResourceModel(state, context.world(), change -> {
                     context.machines().registerChange(change);
+                    context.entities().registerInitialChange(change);
                     if (change instanceof Effect.ItemChange items) {
                         census.addExpected(items.item().type(), items.count());
                     }
@@ -144,6 +145,7 @@ final class PartitionChecker {
         Effect effect = getResource(delta.resourceId()).applyDelta(delta, findings);
         effect.changes().forEach(context.machines()::registerChange);
         context.undos().registerEffect(effect);
+        context.entities().registerEffect(effect);
         effectConsumer.accept(effect);
     }
 

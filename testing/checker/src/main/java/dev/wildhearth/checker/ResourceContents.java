@@ -30,6 +30,7 @@ final class ResourceContents {
     private final Map<Integer, Long> ownerIds = new HashMap<>();
     private final Map<Integer, Long> conveyorOwnerIds = new HashMap<>();
     private final Map<String, ByteString> data = new HashMap<>();
+    private final Map<Integer, Long> entityIds = new HashMap<>();
 
     ResourceContents(long resourceId) {
         this.resourceId = resourceId;
@@ -45,6 +46,7 @@ final class ResourceContents {
                 case SlotWrite slot -> contents.replaceSlot(slot);
                 case MachineWrite machine -> contents.setMachine(machine);
                 case DataWrite entry -> contents.replaceData(entry);
+                case Write.EntityWrite entity -> contents.replaceEntity(entity);
                 default -> {}
             }
         }
@@ -116,11 +118,33 @@ final class ResourceContents {
         return previousValue == null ? new byte[0] : previousValue.toByteArray();
     }
 
+    /** Returns 0 if there is no entity at {@code index}. */
+    long getEntityId(int index) {
+        return entityIds.getOrDefault(index, 0L);
+    }
+
+    /** Sets or removes an entity, and returns the previous id at its index, or 0. */
+    long replaceEntity(Write.EntityWrite write) {
+        long previousId = getEntityId(write.index());
+        entityIds.compute(write.index(), (_, _) -> write.entityId() == 0 ? null : write.entityId());
+        return previousId;
+    }
+
+    /** Returns whether an entity's {@code index} has a container or data, but no entity. */
+    boolean hasOrphanedContents(int index) {
+        if (index < Write.EntityWrite.FIRST_INDEX || entityIds.containsKey(index)) {
+            return false;
+        }
+        String prefix = Write.EntityWrite.formatKeyPrefix(index);
+        return hasContainer(index) || data.keySet().stream().anyMatch(key -> key.startsWith(prefix));
+    }
+
     /** Describes the first entry in which {@code actual} differs from these contents. */
     Optional<String> findDifference(ResourceContents actual) {
         return findMapDifference("container", containers, actual.containers)
                 .or(() -> findMapDifference("ownerOfContainer", ownerIds, actual.ownerIds))
                 .or(() -> findMapDifference("machine", machines, actual.machines))
+                .or(() -> findMapDifference("entity", entityIds, actual.entityIds))
                 .or(() -> findMapDifference("dataKey", data, actual.data));
     }
 

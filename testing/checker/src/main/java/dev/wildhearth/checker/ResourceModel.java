@@ -100,6 +100,7 @@ final class ResourceModel {
             }
             applyWrite(write, delta.commit().playerId() != 0, changes::add);
         }
+        checkEntityContents(delta, findings);
         if (blocks != null) {
             blocks.completeVersion(version);
         }
@@ -131,6 +132,22 @@ final class ResourceModel {
     static String formatDelta(Delta delta) {
         return " resource=%s version=%d token=%d commit=%s"
                 .formatted(ResourceIds.formatId(delta.resourceId()), delta.version(), delta.token(), delta.commit());
+    }
+
+    /** No rule could reach the items or data that {@code delta} leaves behind without their entity. */
+    private void checkEntityContents(Delta delta, Findings findings) {
+        for (Write write : delta.writes()) {
+            int index = switch (write) {
+                case Write.EntityWrite entity -> entity.index();
+                case ContainerWrite container -> container.index();
+                default -> 0;
+            };
+            if (contents.hasOrphanedContents(index)) {
+                findings.addViolation(
+                        Invariant.ENTITY_UNIQUENESS,
+                        "container or data has no entity: index=" + index + formatDelta(delta));
+            }
+        }
     }
 
     private boolean isNextOutcome(OutcomeWrite outcome, Delta delta) {
@@ -169,6 +186,17 @@ final class ResourceModel {
                 }
             }
             case Write.StepWrite _ -> {}
+            case Write.EntityWrite entity -> {
+                long previousId = contents.replaceEntity(entity);
+                if (previousId != 0) {
+                    changeConsumer.accept(new Effect.EntityChange(entity.index(), previousId, false));
+                }
+                if (entity.entityId() != 0) {
+                    changeConsumer.accept(new Effect.EntityChange(entity.index(), entity.entityId(), true));
+                }
+            }
+            case Write.EntityStepWrite(int index, long tick) ->
+                changeConsumer.accept(new Effect.EntityStep(contents.getEntityId(index), tick));
             case MachineWrite machine -> {
                 if (machine.ruleId() == 0) {
                     stepTicksByMachine.remove(machine.index());

@@ -328,11 +328,19 @@ final class RunFixture {
                     case Write.SlotWrite slot -> contents.put(List.of(slot.index(), slot.slotIndex()), slot);
                     case Write.DataWrite entry -> contents.put(entry.key(), entry);
                     case Write.MachineWrite machine -> contents.put("machine" + machine.index(), machine);
+                    case Write.EntityWrite entity -> contents.put("entity" + entity.index(), entity);
+                    case Write.ContainerWrite container
+                    when container.index() >= Write.EntityWrite.FIRST_INDEX ->
+                        contents.put(container.index(), container);
                     default -> contents.put(write, write);
                 }
             }
         }
         contents.values().removeIf(write -> write instanceof Write.DataWrite entry && entry.value().length == 0);
+        contents.values()
+                .removeIf(write -> write instanceof Write.SlotWrite slot
+                        && slot.count() == 0
+                        && slot.index() >= Write.EntityWrite.FIRST_INDEX);
         int blockDigest =
                 blockDigests.values().stream().mapToInt(Integer::intValue).sum();
         return new ResourceState(

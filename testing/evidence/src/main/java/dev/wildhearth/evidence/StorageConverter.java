@@ -7,10 +7,15 @@ import dev.wildhearth.checker.format.StorageRecord.ResourceState;
 import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.checker.format.Write;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityState;
+import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Mutation.RecordOutcome;
 import dev.wildhearth.world.Mutation.SetBlock;
@@ -45,6 +50,7 @@ final class StorageConverter {
     private static final String BLOCK_DATA_PREFIX = "wildhearth/block/";
 
     private static final int MAX_DIGEST_CACHE_ENTRIES = 1 << 20;
+    private static final Codec<Motion> MOTION_CODEC = Codecs.derive(Motion.class);
 
     private final TerrainGenerator generator;
     private final DigestCache digestCache;
@@ -127,6 +133,7 @@ final class StorageConverter {
         if (resource instanceof Chunk chunk) {
             chunk.getMachines().forEach((index, machine) -> contents.add(new SetMachine(index, Optional.of(machine))));
             contents.addAll(chunk.getBlockData().listEntries(""));
+            contents.addAll(chunk.getEntities().listMutations());
         }
         return contents;
     }
@@ -142,7 +149,7 @@ final class StorageConverter {
                     writes.add(new Write.ContainerWrite(
                             set.containerKey(), set.spec().isPresent()));
                     set.spec()
-                            .filter(_ -> resourceId.isChunk())
+                            .filter(_ -> resourceId.isChunk() && !EntityTable.isEntityKey(set.containerKey()))
                             .ifPresent(spec -> writes.add(new Write.OwnerWrite(set.containerKey(), spec.ownerId())));
                 }
                 case SetMachine(int index, Optional<Machine> machine) ->
@@ -157,6 +164,7 @@ final class StorageConverter {
                 case SetCustomData set when set.key().startsWith(Ban.KEY_PREFIX) -> {}
                 // The engine keeps an undo's pauses under these keys, which no rule can write.
                 case SetCustomData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
+                case SetCustomData set when set.key().equals(PlayerRecord.SESSION_KEY) -> {}
                 case Mutation.SetBlockData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
                 case SetCustomData(String key, byte[] value) ->
                     writes.add(new Write.DataWrite(key, abbreviateData(value)));
@@ -166,7 +174,26 @@ final class StorageConverter {
                 case Mutation.SetBlockData(int index, String key, byte[] value) ->
                     writes.add(new Write.DataWrite(BLOCK_DATA_PREFIX + index + "/" + key, abbreviateData(value)));
                 case Mutation.RecordMachineStep(int index, long tick) -> writes.add(new Write.StepWrite(index, tick));
+                case Mutation.SetEntity(int key, Optional<EntityState> entity) -> {
+                    writes.add(new Write.EntityWrite(
+                            key, entity.map(EntityState::id).orElse(0L)));
+                    writes.add(convertEntityValue(
+                            key,
+                            "identity",
+                            entity.map(StorageConverter::encodeIdentity).orElse(new byte[0])));
+                    writes.add(convertEntityValue(
+                            key,
+                            Write.EntityWrite.MOTION_NAME,
+                            entity.map(state -> MOTION_CODEC.encode(state.motion()))
+                                    .orElse(new byte[0])));
+                }
+                case Mutation.SetEntityMotion(int key, Motion motion) ->
+                    writes.add(convertEntityValue(key, Write.EntityWrite.MOTION_NAME, MOTION_CODEC.encode(motion)));
+                case Mutation.SetEntityData(int key, String dataKey, byte[] value) ->
+                    writes.add(convertEntityValue(key, "data/" + dataKey, value));
+                case Mutation.SetEntityStepTick(int key, long tick) -> writes.add(new Write.EntityStepWrite(key, tick));
                 case Mutation.SetBlockUpdate _,
+                        Mutation.SetEntityDeparture _,
                         Mutation.RecordInstallation _,
                         Mutation.SetConnection _,
                         Mutation.SetPosition _,
@@ -175,6 +202,18 @@ final class StorageConverter {
             }
         }
         return writes;
+    }
+
+    private static Write convertEntityValue(int entityKey, String name, byte[] value) {
+        return new Write.DataWrite(Write.EntityWrite.formatKeyPrefix(entityKey) + name, abbreviateData(value));
+    }
+
+    private static byte[] encodeIdentity(EntityState entity) {
+        return ByteBuffer.allocate(3 * Long.BYTES)
+                .putLong(entity.type())
+                .putLong(entity.ownerId())
+                .putLong(entity.spawnTick())
+                .array();
     }
 
     private static byte[] encodeRevertedIds(JournalEntry entry) {

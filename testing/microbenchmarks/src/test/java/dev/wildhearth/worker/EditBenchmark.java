@@ -8,7 +8,9 @@ import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.lock.DeadlineClock;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.codec.VersionGate;
 import dev.wildhearth.engine.Engine;
+import dev.wildhearth.engine.PlayerPositions;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.game.WildhearthPlugin;
 import dev.wildhearth.protocol.Position;
@@ -16,6 +18,7 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.operations.PrometheusMetrics;
 import dev.wildhearth.worker.context.EditFailures;
+import dev.wildhearth.worker.context.RuleInputs;
 import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.UndoOperationWatch;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -110,6 +113,7 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 cluster,
                 (source, commitPosition, messages) -> {},
+                new RuleInputs(() -> VersionGate.BASE_VERSION, PlayerPositions.NONE),
                 new SuspendedOwners(loop, cluster.getWorldClock(), cluster),
                 new UndoOperationWatch(loop, cluster, new PrometheusMetrics()),
                 new EditFailures(loop, new PrometheusMetrics(), () -> {
@@ -119,6 +123,7 @@ public class EditBenchmark extends Microbenchmark {
         return new WorkerSession(
                 worker,
                 new BlockUpdateScheduler(worker, new TickClock(loop, cluster.getWorldClock())),
+                (_, _) -> {},
                 new RolloutFollower(worker, _ -> Optional.empty()),
                 new SessionId(1));
     }

@@ -6,6 +6,7 @@ import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.client.Action;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
@@ -100,11 +101,20 @@ public final class ScriptedWorld implements AutoCloseable {
         transaction.declareDestroyed(createStack(type, count));
     }
 
+    public PlayerClient getClient(long playerId) {
+        return clients.computeIfAbsent(playerId, cluster::logIn);
+    }
+
     public boolean tryEdit(long playerId, Consumer<ActionTransaction> newBody) {
         body = newBody;
         return cluster.runEdit(
                         clients.computeIfAbsent(playerId, cluster::logIn), PluginAssembly.createAction(ACTION_ID, 0))
                 .isSaved();
+    }
+
+    public EditResult runOnWorker(int workerIndex, PlayerClient client, Consumer<ActionTransaction> newBody) {
+        body = newBody;
+        return cluster.runEdit(client, cluster.routeToWorker(workerIndex, PluginAssembly.createAction(ACTION_ID, 0)));
     }
 
     public void saveEdit(long playerId, Consumer<ActionTransaction> newBody) {

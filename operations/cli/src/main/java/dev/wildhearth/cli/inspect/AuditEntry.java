@@ -2,6 +2,7 @@ package dev.wildhearth.cli.inspect;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -52,7 +53,8 @@ public record AuditEntry(
         if (ruleId == ResourceDelta.Cause.UNDO_RULE_ID) {
             return "an undo";
         }
-        return machineOwnerId == 0 ? "a machine" : "a machine of player " + machineOwnerId;
+        String source = ruleId == ResourceDelta.Cause.CROSSING_RULE_ID ? "an entity's crossing" : "a machine";
+        return machineOwnerId == 0 ? source : source + " of player " + machineOwnerId;
     }
 
     private static List<ObjectNode> describeChanges(ResourceDelta delta) {
@@ -105,6 +107,32 @@ public record AuditEntry(
                 createChange("machine_step", id, step.blockIndex()).put("tick", step.tick());
             case Mutation.RecordInstallation installation ->
                 createChange("container_installation", id, installation.blockIndex());
+            case Mutation.SetEntity set ->
+                set.entity()
+                        .map(entity -> describeMotion(
+                                createChange("entity", id, set.entityKey())
+                                        .put("entity_id", entity.id())
+                                        .put("entity_type", entity.type())
+                                        .put("owner_id", entity.ownerId()),
+                                entity.motion()))
+                        .orElseGet(() -> createChange("entity_removed", id, set.entityKey()));
+            case Mutation.SetEntityMotion set ->
+                describeMotion(createChange("entity_motion", id, set.entityKey()), set.motion());
+            case Mutation.SetEntityData set ->
+                createChange("entity_data", id, set.entityKey())
+                        .put("key", set.key())
+                        .put("value", set.value());
+            case Mutation.SetEntityStepTick set ->
+                createChange("entity_step", id, set.entityKey()).put("tick", set.tick());
+            case Mutation.SetEntityDeparture set ->
+                createChange("entity_departure")
+                        .put("entity_id", set.entityId())
+                        .put(
+                                "target",
+                                set.departure()
+                                        .map(departure ->
+                                                departure.targetChunkId().toString())
+                                        .orElse(null));
             case Mutation.SetConnection set -> createChange("login").put("epoch", set.epoch());
             case Mutation.SetPosition set ->
                 createChange("position").put("location", set.position().toString());
@@ -118,6 +146,12 @@ public record AuditEntry(
                         .put("status", recorded.outcome().status().name())
                         .put("reason", recorded.outcome().reason());
         };
+    }
+
+    private static ObjectNode describeMotion(ObjectNode change, Motion motion) {
+        return change.put("start", motion.start().toString())
+                .put("end", motion.computeEnd().toString())
+                .put("end_tick", motion.computeEndTick());
     }
 
     private static ObjectNode createChange(String kind, ResourceId id, int blockIndex) {

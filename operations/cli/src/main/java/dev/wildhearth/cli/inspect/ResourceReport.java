@@ -5,8 +5,10 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
@@ -30,8 +32,23 @@ record ResourceReport(
     sealed interface Details {}
 
     record ChunkDetails(
-            long blockVersion, List<MachineReport> machines, List<BlockDataReport> blockData, int pendingUpdateCount)
+            long blockVersion,
+            List<MachineReport> machines,
+            List<BlockDataReport> blockData,
+            int pendingUpdateCount,
+            List<EntityReport> entities)
             implements Details {}
+
+    /** {@code location} is also that of the entity's container, and names the entity in the audit trail. */
+    record EntityReport(
+            String location,
+            long entityId,
+            int entityType,
+            long ownerId,
+            String start,
+            String end,
+            long endTick,
+            SortedMap<String, byte[]> data) {}
 
     record BlockDataReport(String location, String key, byte[] value) {}
 
@@ -68,7 +85,8 @@ record ResourceReport(
                         chunk.getBlockVersion(),
                         describeMachines(chunk),
                         describeBlockData(chunk),
-                        chunk.getBlockUpdates().size());
+                        chunk.getBlockUpdates().size(),
+                        describeEntities(chunk));
             case PlayerRecord player ->
                 new PlayerDetails(
                         player.getPosition().map(BlockPosition::toString).orElse(null),
@@ -88,6 +106,9 @@ record ResourceReport(
         if (id.isNamedRecord()) {
             return "container(" + blockIndex + ")";
         }
+        if (EntityTable.isEntityKey(blockIndex)) {
+            return "entity(" + blockIndex + ")";
+        }
         return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
     }
 
@@ -96,6 +117,26 @@ record ResourceReport(
                 .map(entry -> new BlockDataReport(
                         formatLocation(chunk.getId(), entry.blockIndex()), entry.key(), entry.value()))
                 .toList();
+    }
+
+    private static List<EntityReport> describeEntities(Chunk chunk) {
+        EntityTable table = chunk.getEntities();
+        var entities = new ArrayList<EntityReport>();
+        table.asMap().forEach((key, entity) -> {
+            var data = new TreeMap<String, byte[]>();
+            table.listDataKeys(key, "").forEach(dataKey -> data.put(dataKey, table.getValue(key, dataKey)));
+            Motion motion = entity.motion();
+            entities.add(new EntityReport(
+                    formatLocation(chunk.getId(), key),
+                    entity.id(),
+                    entity.type(),
+                    entity.ownerId(),
+                    motion.start().toString(),
+                    motion.computeEnd().toString(),
+                    motion.computeEndTick(),
+                    data));
+        });
+        return entities;
     }
 
     private static List<MachineReport> describeMachines(Chunk chunk) {

@@ -146,8 +146,12 @@ final class UndoOptions {
                 "Edits: reverted=%d (by earlier commands: %d) skipped=%d%n",
                 report.revertedEditCount(), report.previouslyRevertedEditCount(), report.skippedEditCount());
         output.printf(
-                "Restored: blocks=%d containers=%d machines=%d data_entries=%d%n",
-                changes.blockCount(), changes.containerCount(), changes.machineCount(), changes.dataCount());
+                "Restored: blocks=%d containers=%d machines=%d data_entries=%d entities=%d%n",
+                changes.blockCount(),
+                changes.containerCount(),
+                changes.machineCount(),
+                changes.dataCount(),
+                changes.entityCount());
         output.printf(
                 "Items: moved_back=%d recreated=%d removed=%d%n",
                 changes.movedItemCount(), changes.recreatedItemCount(), changes.removedItemCount());

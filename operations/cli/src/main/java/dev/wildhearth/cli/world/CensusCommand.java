@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "census",
-        description = {"Counts every item at one log position.", "Exits with 1 if a unique item exists twice."})
+        description = {
+            "Counts every item at one log position.",
+            "Exits with 1 if a unique item or an entity exists twice."
+        })
 final class CensusCommand implements Callable<Integer> {
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
@@ -47,7 +50,7 @@ final class CensusCommand implements Callable<Integer> {
         output.printf("%-10s %20s%n", "ITEM TYPE", "COUNT");
         census.totalsByType().forEach((type, itemCount) -> output.printf("%-10d %,20d%n", type, itemCount));
         output.printf(
-                "Unique items: %,d; duplicated ids: %s%n",
+                "Unique items and entities: %,d; duplicated ids: %s%n",
                 census.uniqueItemCount(), census.duplicateUniqueIds().isEmpty() ? "none" : census.duplicateUniqueIds());
     }
 }

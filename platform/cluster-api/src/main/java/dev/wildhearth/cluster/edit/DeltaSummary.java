@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.edit;
 
+import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -24,6 +25,8 @@ public record DeltaSummary(
                 default -> {}
             }
         }
+        // Clients take each key for a block index.
+        containerKeys.removeIf(EntityTable::isEntityKey);
         return new DeltaSummary(
                 delta.resourceId(), delta.version(), changesBlocks, changesSlots, List.copyOf(containerKeys));
     }

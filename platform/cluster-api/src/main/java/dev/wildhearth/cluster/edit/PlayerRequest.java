@@ -1,8 +1,10 @@
 package dev.wildhearth.cluster.edit;
 
+import dev.wildhearth.codec.Since;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Ban;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
@@ -40,9 +42,16 @@ public sealed interface PlayerRequest {
      * Saves {@code travelOrigin} and its position as the player's, if {@code epoch} is current.
      *
      * @param teleportNumber the last teleport that the client has completed, or 0
+     * @param isLogout whether the connection has closed
      */
     @Tag(2)
-    record SavePosition(long requestId, long playerId, long epoch, SetTravelOrigin travelOrigin, long teleportNumber)
+    record SavePosition(
+            long requestId,
+            long playerId,
+            long epoch,
+            SetTravelOrigin travelOrigin,
+            long teleportNumber,
+            @Since(EntityState.CLUSTER_VERSION) boolean isLogout)
             implements PlayerRequest {}
 
     /**

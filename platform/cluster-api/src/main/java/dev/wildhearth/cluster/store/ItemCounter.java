@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Resource;
@@ -26,6 +27,9 @@ public final class ItemCounter {
         resourceCount++;
         for (Container container : resource.getContainers().values()) {
             container.getSlots().forEach(this::addStack);
+        }
+        if (resource instanceof Chunk chunk) {
+            chunk.getEntities().asMap().values().forEach(entity -> uniqueIds.add(entity.id()));
         }
     }
 

@@ -3,12 +3,13 @@ package dev.wildhearth.cluster.store;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Tells workers which machines and pending block updates exist, so that an area's owner runs them without a visitor. */
+/** Tells workers which machines, pending block updates and entities exist, so that an area's owner runs them without a visitor. */
 public interface MachineIndex {
     /**
      * One machine, or all pending block updates of a chunk. The latter has a block index beyond the chunk, and its phase
@@ -19,6 +20,7 @@ public interface MachineIndex {
         public static final int UPDATE_WINDOW_TICKS = 64;
 
         private static final int BLOCK_UPDATES_INDEX = 1 << 16;
+        private static final int ENTITIES_INDEX = BLOCK_UPDATES_INDEX + 1;
 
         public static Optional<Entry> ofBlockUpdates(Chunk chunk) {
             if (chunk.getBlockUpdates().isEmpty()) {
@@ -28,6 +30,33 @@ public interface MachineIndex {
                     chunk.getBlockUpdates().getEarliestDueTick() / UPDATE_WINDOW_TICKS, 0, Integer.MAX_VALUE - 1);
             return Optional.of(
                     new Entry(chunk.getId(), BLOCK_UPDATES_INDEX, new Machine.Schedule(Integer.MAX_VALUE, window)));
+        }
+
+        /** Returns the entry that says that a chunk has entities. Its phase is 1 if {@link #hasTraveler}. */
+        public static Optional<Entry> ofEntities(Chunk chunk) {
+            if (chunk.getEntities().size() == 0) {
+                return Optional.empty();
+            }
+            ResourceId chunkId = chunk.getId();
+            boolean hasTraveler = chunk.getEntities().asMap().values().stream()
+                    .map(entity -> entity.motion().computeEnd().getChunkId())
+                    .anyMatch(endId -> Math.abs(endId.getChunkX() - chunkId.getChunkX()) > 1
+                            || Math.abs(endId.getChunkZ() - chunkId.getChunkZ()) > 1);
+            return Optional.of(new Entry(chunkId, ENTITIES_INDEX, new Machine.Schedule(2, hasTraveler ? 1 : 0)));
+        }
+
+        /** Returns whether {@code mutation} can change the result of {@link #ofEntities}. */
+        public static boolean affectsEntities(Mutation mutation) {
+            return mutation instanceof Mutation.SetEntity || mutation instanceof Mutation.SetEntityMotion;
+        }
+
+        /** Requires {@link #isEntities}. Returns whether some motion ends beyond the adjacent chunks, which a wandering mob's seldom does. */
+        public boolean hasTraveler() {
+            return schedule.phaseTicks() == 1;
+        }
+
+        public boolean isEntities() {
+            return blockIndex == ENTITIES_INDEX;
         }
 
         public boolean isBlockUpdates() {

@@ -1,5 +1,8 @@
 package dev.wildhearth.world.undo;
 
+import dev.wildhearth.codec.Since;
+import dev.wildhearth.world.EntityState;
+
 /**
  * What an undo has changed. A location or item counts once for each reverted edit that changed it.
  *
@@ -7,6 +10,7 @@ package dev.wildhearth.world.undo;
  * @param movedItemCount items that returned to the container that an edit took them from
  * @param recreatedItemCount items that an edit had consumed
  * @param removedItemCount items that an edit had produced
+ * @param entityCount entities that were added to a chunk or removed from one, so a crossing counts twice
  */
 public record ChangeCounts(
         long blockCount,
@@ -15,8 +19,28 @@ public record ChangeCounts(
         long dataCount,
         long movedItemCount,
         long recreatedItemCount,
-        long removedItemCount) {
+        long removedItemCount,
+        @Since(EntityState.CLUSTER_VERSION) long entityCount) {
     public static final ChangeCounts ZERO = new ChangeCounts(0, 0, 0, 0, 0, 0, 0);
+
+    public ChangeCounts(
+            long blockCount,
+            long containerCount,
+            long machineCount,
+            long dataCount,
+            long movedItemCount,
+            long recreatedItemCount,
+            long removedItemCount) {
+        this(
+                blockCount,
+                containerCount,
+                machineCount,
+                dataCount,
+                movedItemCount,
+                recreatedItemCount,
+                removedItemCount,
+                0);
+    }
 
     public ChangeCounts add(ChangeCounts other) {
         return new ChangeCounts(
@@ -26,6 +50,7 @@ public record ChangeCounts(
                 dataCount + other.dataCount,
                 movedItemCount + other.movedItemCount,
                 recreatedItemCount + other.recreatedItemCount,
-                removedItemCount + other.removedItemCount);
+                removedItemCount + other.removedItemCount,
+                entityCount + other.entityCount);
     }
 }

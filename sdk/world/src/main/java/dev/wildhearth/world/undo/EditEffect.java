@@ -4,6 +4,7 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NaturalBlocks;
@@ -43,6 +44,12 @@ public record EditEffect(
 
         /** Compares by content, which {@code equals} does not for the arrays in a mutation. */
         public boolean hasNewValue(Mutation.Reversible value) {
+            if (newValue instanceof Mutation.SetEntity expected && value instanceof Mutation.SetEntity actual) {
+                // The rest of an entity is constant, or is its progress.
+                return expected.entity()
+                        .map(EntityState::id)
+                        .equals(actual.entity().map(EntityState::id));
+            }
             return newValue.equals(value) || Arrays.equals(CODEC.encode(newValue), CODEC.encode(value));
         }
     }

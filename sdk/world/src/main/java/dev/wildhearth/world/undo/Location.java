@@ -1,13 +1,14 @@
 package dev.wildhearth.world.undo;
 
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.ResourceId;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What is restored as a whole: a block with its container, machine and data, an inventory's size, or a custom data entry. */
+/** What is restored as a whole: a block with its container, machine and data, an entity with its container and data, an inventory's size, or a custom data entry. */
 public record Location(ResourceId resourceId, int blockIndex, Optional<String> dataKey) {
     public static Location ofBlock(ResourceId resourceId, int blockIndex) {
         return new Location(resourceId, blockIndex, Optional.empty());
@@ -21,6 +22,12 @@ public record Location(ResourceId resourceId, int blockIndex, Optional<String> d
             case Mutation.SetMachine set -> ofBlock(resourceId, set.blockIndex());
             case Mutation.SetBlockData set -> ofBlock(resourceId, set.blockIndex());
             case Mutation.SetBlockUpdate set -> ofBlock(resourceId, set.blockIndex());
+            case Mutation.SetEntity set -> ofBlock(resourceId, set.entityKey());
+            case Mutation.SetEntityData set -> ofBlock(resourceId, set.entityKey());
+            case Mutation.SetEntityMotion set -> ofBlock(resourceId, set.entityKey());
+            case Mutation.SetEntityStepTick set -> ofBlock(resourceId, set.entityKey());
+            case Mutation.SetEntityDeparture set ->
+                new Location(resourceId, 0, Optional.of("wildhearth/departure/" + set.entityId()));
             case Mutation.SetCustomData set
             when set.key().startsWith(UndoKeys.MACHINE_CHARGE_PREFIX) ->
                 ofBlock(resourceId, Integer.parseInt(set.key().substring(UndoKeys.MACHINE_CHARGE_PREFIX.length())));
@@ -39,6 +46,9 @@ public record Location(ResourceId resourceId, int blockIndex, Optional<String> d
     public String toString() {
         if (dataKey.isPresent()) {
             return resourceId + " key=" + dataKey.get();
+        }
+        if (EntityTable.isEntityKey(blockIndex)) {
+            return resourceId + " entity_key=" + blockIndex;
         }
         return resourceId.isChunk()
                 ? "block" + BlockPosition.ofBlockIndex(resourceId, blockIndex)

@@ -150,7 +150,7 @@ public final class RecordApplier {
         boolean setsMachine = false;
         boolean setsContainer = false;
         for (Mutation mutation : delta.mutations()) {
-            setsMachine |= mutation instanceof Mutation.SetMachine;
+            setsMachine |= mutation instanceof Mutation.SetMachine || MachineIndex.Entry.affectsEntities(mutation);
             setsContainer |= mutation instanceof Mutation.SetContainer;
         }
         if (setsContainer) {

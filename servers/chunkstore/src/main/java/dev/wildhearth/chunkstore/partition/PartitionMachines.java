@@ -32,9 +32,11 @@ public final class PartitionMachines {
     /** Every worker asks for the areas after a restart, and each listing would visit all machines. */
     private long @Nullable [] cachedAreas;
 
-    /** Returns the value of a chunk's row, which is empty without machines and pending block updates. */
+    /** Returns the value of a chunk's row, which is empty without machines, pending block updates and entities. */
     public static byte[] encodeRow(Chunk chunk) {
-        return chunk.getMachines().isEmpty() && chunk.getBlockUpdates().isEmpty()
+        return chunk.getMachines().isEmpty()
+                        && chunk.getBlockUpdates().isEmpty()
+                        && chunk.getEntities().size() == 0
                 ? new byte[0]
                 : CODEC.encode(listEntries(chunk));
     }
@@ -122,7 +124,11 @@ public final class PartitionMachines {
         Stream<MachineIndex.Entry> machines = chunk.getMachines().int2ObjectEntrySet().stream()
                 .map(machine -> new MachineIndex.Entry(
                         chunk.getId(), machine.getIntKey(), machine.getValue().schedule()));
-        return Stream.concat(machines, MachineIndex.Entry.ofBlockUpdates(chunk).stream())
+        return Stream.concat(
+                        machines,
+                        Stream.concat(
+                                MachineIndex.Entry.ofBlockUpdates(chunk).stream(),
+                                MachineIndex.Entry.ofEntities(chunk).stream()))
                 .toList();
     }
 }

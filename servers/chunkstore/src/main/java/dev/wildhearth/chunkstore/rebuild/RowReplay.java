@@ -12,6 +12,7 @@ import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.DeltaConflict;
 import dev.wildhearth.cluster.store.DeltaValidator;
+import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.DeltaOutline;
 import dev.wildhearth.world.Mutation;
@@ -169,8 +170,9 @@ final class RowReplay {
         entry.isChanged = true;
         loadedBytes += Math.max(0, entry.resource.getContentBytes() - previousBytes);
         for (Mutation mutation : delta.mutations()) {
-            entry.hasChangedMachines |=
-                    mutation instanceof Mutation.SetMachine || mutation instanceof Mutation.SetBlockUpdate;
+            entry.hasChangedMachines |= mutation instanceof Mutation.SetMachine
+                    || mutation instanceof Mutation.SetBlockUpdate
+                    || MachineIndex.Entry.affectsEntities(mutation);
         }
     }
 

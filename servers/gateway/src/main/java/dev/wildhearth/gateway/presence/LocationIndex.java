@@ -79,6 +79,11 @@ final class LocationIndex {
         return entry == null ? -1 : entry.areaCode;
     }
 
+    /** Returns the areas that have players. */
+    long[] listAreaCodes() {
+        return slotsByArea.keySet().toLongArray();
+    }
+
     /** The caller must not modify the result. */
     IntArrayList getSlotsInArea(long areaCode) {
         return slotsByArea.getOrDefault(areaCode, NO_SLOTS);

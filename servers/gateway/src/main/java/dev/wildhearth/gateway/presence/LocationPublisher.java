@@ -43,6 +43,10 @@ final class LocationPublisher {
         });
     }
 
+    LocationIndex getLocalPlayers() {
+        return localPlayers;
+    }
+
     /** Adds a move or, with {@code null}, a logout to the next batches. Each batch may name a player only once. */
     void publishLocation(long playerId, @Nullable PlayerLocation location) {
         long previousArea = localPlayers.findAreaCode(playerId);

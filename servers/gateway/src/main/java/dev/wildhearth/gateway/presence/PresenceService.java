@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.presence;
 
+import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Batches;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalInt;
+import java.util.function.LongConsumer;
 
 /** Lets players see each other, also across gateways. It works in rounds, two per update interval. */
 public final class PresenceService {
@@ -37,6 +39,11 @@ public final class PresenceService {
         publisher = new LocationPublisher(context);
         subscriber = new LocationSubscriber(context, visiblePlayers);
         loop.scheduleRepeating(settings.updateInterval().dividedBy(2), this::runRound);
+    }
+
+    /** Lets workers subscribe to the positions of this gateway's players, for their rules. They report the world time. */
+    public void startServingWorkers(NodeContext context, PlacementView placement, LongConsumer worldTimeListener) {
+        var _ = new PositionPublisher(context, placement, publisher.getLocalPlayers(), worldTimeListener);
     }
 
     /**

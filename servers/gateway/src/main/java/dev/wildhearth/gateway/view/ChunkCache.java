@@ -181,6 +181,9 @@ final class ChunkCache {
         ResourceImage.BlockState state = image.readBlockState();
         entry.settlePosition = sequencer.getFrontier().recordPosition(position);
         entry.applySnapshot(state, position);
+        if (entry.entities != null) {
+            entry.entities.applySnapshot((Chunk) image.toResource());
+        }
         contents.putContents(entry, image, state.blockChanges());
     }
 

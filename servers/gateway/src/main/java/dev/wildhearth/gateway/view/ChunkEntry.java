@@ -40,6 +40,10 @@ final class ChunkEntry {
     @Nullable
     Chunk blocks;
 
+    /** Null unless a viewer shows entities. */
+    @Nullable
+    ChunkEntities entities;
+
     int blockUserCount;
 
     int referenceCount;
@@ -50,7 +54,7 @@ final class ChunkEntry {
     /** See {@link EditSequencer#isSettled}. */
     long settlePosition;
 
-    /** Until a player opens a container, only the blocks are subscribed. */
+    /** Until a player opens a container or shows entities, only the blocks are subscribed. */
     boolean needsContainers;
 
     /** The fetch period in which the outstanding snapshot was requested. */
@@ -164,6 +168,9 @@ final class ChunkEntry {
         }
         if (blocks != null) {
             blocks.applyBlockChanges(delta);
+        }
+        if (entities != null) {
+            entities.applyDelta(delta);
         }
         byte[] attachment = dataFields == null ? NO_FIELDS : dataFields.toByteArray();
         if (blockChangeCount > 0 && packedLog.hasReaders()) {

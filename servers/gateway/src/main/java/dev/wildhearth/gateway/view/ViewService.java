@@ -32,6 +32,7 @@ public final class ViewService {
     private final ViewHistory viewHistory;
     private final CommitClock commitClock;
     private final ViewMetrics metrics;
+    private final WorldTimeEstimate worldTime;
     private final SnapshotBudget.Shared snapshotBudget;
     private final LoadScheduler loadScheduler;
     private final FrameBuilder changeEncoder = new FrameBuilder();
@@ -51,6 +52,7 @@ public final class ViewService {
         source = sequencer.getSource();
         viewHistory = new ViewHistory(world, source);
         chunkCache = new ChunkCache(context, settings, world, sequencer, viewHistory);
+        worldTime = new WorldTimeEstimate(context.loop());
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
         loadScheduler = new LoadScheduler(context.loop());
@@ -136,6 +138,10 @@ public final class ViewService {
 
     public PartitionHistory getHistory(ResourceId resourceId) {
         return source.getHistory(resourceId);
+    }
+
+    public WorldTimeEstimate getWorldTime() {
+        return worldTime;
     }
 
     public ViewHistory getViewHistory() {

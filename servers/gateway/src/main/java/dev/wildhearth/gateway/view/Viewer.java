@@ -29,6 +29,7 @@ public final class Viewer {
     private final ViewService service;
     private final ChunkView chunks;
     private final ContainerView containers;
+    private final @Nullable EntityView entities;
     private final StatusReporter statuses;
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
@@ -97,6 +98,9 @@ public final class Viewer {
             needsPlayerSnapshot = true;
             statuses.requestInventoryReport();
         });
+        entities = features.contains(Feature.ENTITIES)
+                ? new EntityView(service, allowance, minPosition, flushRequester::requestDelayedFlush)
+                : null;
         budget = service.createBudget();
     }
 
@@ -205,6 +209,9 @@ public final class Viewer {
         }
         needsChunks |= isCongested;
         playerReader.drainChanges(frame, isCongested);
+        if (entities != null) {
+            entities.writeUpdates(frame, actor.position().getChunkId(), radiusChunks, isCongested);
+        }
         if (hasOpenContainers) {
             containers.writeUpdates(frame, actor, isCongested);
             hasOpenContainers = !containers.isEmpty();
@@ -272,6 +279,9 @@ public final class Viewer {
     public void close() {
         chunks.close();
         containers.close();
+        if (entities != null) {
+            entities.close();
+        }
         if (Objects.equals(player.effectReporter, effects)) {
             player.effectReporter = null;
         }

@@ -2,6 +2,7 @@ package dev.wildhearth.node.plugin;
 
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
+import dev.wildhearth.api.EntityRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
@@ -9,6 +10,7 @@ import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.SessionRule;
 import dev.wildhearth.api.SpawnRule;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -152,8 +154,34 @@ public final class PluginLoader {
         }
 
         @Override
+        public void addEntityRule(
+                int ruleId, int entityType, int periodTicks, int activationRadiusBlocks, EntityRule rule) {
+            registry.addEntityRule(
+                    ruleId,
+                    entityType,
+                    periodTicks,
+                    activationRadiusBlocks,
+                    new TimeLimitedEntityRule(rule, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void enablePlayerPositions() {
+            registry.enablePlayerPositions();
+        }
+
+        @Override
         public void setSpawnRule(int ruleId, SpawnRule rule) {
             registry.setSpawnRule(ruleId, new TimeLimitedSpawnRule(rule, createGuard(ruleId)));
+        }
+
+        @Override
+        public void addLoginRule(int ruleId, SessionRule rule) {
+            registry.addLoginRule(ruleId, new TimeLimitedSessionRule(rule, createGuard(ruleId)));
+        }
+
+        @Override
+        public void addLogoutRule(int ruleId, SessionRule rule) {
+            registry.addLogoutRule(ruleId, new TimeLimitedSessionRule(rule, createGuard(ruleId)));
         }
 
         @Override

@@ -3,12 +3,14 @@ package dev.wildhearth.node.plugin;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.NamedRecord;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,10 @@ final class RevocableAccess {
             case Inventory inventory -> wrapTarget(Inventory.class, inventory);
             case NamedRecord namedRecord -> wrapTarget(NamedRecord.class, namedRecord);
             case CustomData data -> wrapTarget(CustomData.class, data);
+            case Entity entity -> wrapTarget(Entity.class, entity);
+            case List<?> list
+            when !list.isEmpty() && list.getFirst() instanceof Entity ->
+                list.stream().map(this::wrapResult).toList();
             case Optional<?> optional -> optional.map(this::wrapResult);
             case null, default -> result;
         };

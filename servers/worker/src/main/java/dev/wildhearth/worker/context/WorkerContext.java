@@ -22,6 +22,7 @@ public record WorkerContext(
         ResourceReader resourceReader,
         PlacementView placement,
         MessageSink messages,
+        RuleInputs ruleInputs,
         SuspendedOwners suspendedOwners,
         UndoOperationWatch undoOperation,
         EditFailures failures,

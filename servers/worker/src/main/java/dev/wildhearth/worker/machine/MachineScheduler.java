@@ -27,6 +27,7 @@ public final class MachineScheduler {
     private final LoadWindow loadWindow = new LoadWindow();
     private final WorkerContext worker;
     private final TickClock clock;
+    private final EntityScheduler entities;
     private final OwnedMachines ownedMachines;
     private final SuspendedMachines suspensions;
 
@@ -37,7 +38,12 @@ public final class MachineScheduler {
     private int cancelledCount;
 
     public MachineScheduler(
-            WorkerContext worker, TickClock clock, MachineIndex index, BlockUpdateScheduler blockUpdates) {
+            WorkerContext worker,
+            TickClock clock,
+            MachineIndex index,
+            BlockUpdateScheduler blockUpdates,
+            EntityScheduler entities) {
+        this.entities = entities;
         this.worker = worker;
         this.clock = clock;
         var faultLog = new MachineFaultLog(worker.loop());
@@ -47,6 +53,7 @@ public final class MachineScheduler {
                 index,
                 faultLog,
                 blockUpdates,
+                entities,
                 machine -> scheduleAfter(machine, clock.getCurrentTick()),
                 this::cancelMachine);
     }
@@ -54,7 +61,8 @@ public final class MachineScheduler {
     /** Starts the steps due up to {@code currentTick}, or skips them if {@code session} is null. */
     public void startDueSteps(long currentTick, @Nullable StepContext session) {
         ownedMachines.listOutdatedAreas();
-        worker.suspendedOwners().refreshList(ownedMachines.getMachineCount() > 0 || ownedMachines.isListing());
+        worker.suspendedOwners()
+                .refreshList(ownedMachines.getMachineCount() > 0 || ownedMachines.isListing() || entities.hasChunks());
         removeCancelledMachines();
         if (session != null) {
             loadWindow.removeFinishedLoads(session.leases(), worker.loop().getMonotonicNanos());

@@ -65,6 +65,7 @@ final class OwnedMachines {
     private final MachineIndex index;
     private final MachineFaultLog faultLog;
     private final BlockUpdateScheduler blockUpdates;
+    private final EntityScheduler entities;
     private final Consumer<ScheduledMachine> onMachineAdded;
     private final Consumer<ScheduledMachine> onMachineRemoved;
     private int listingCount;
@@ -76,12 +77,14 @@ final class OwnedMachines {
             MachineIndex index,
             MachineFaultLog faultLog,
             BlockUpdateScheduler blockUpdates,
+            EntityScheduler entities,
             Consumer<ScheduledMachine> onMachineAdded,
             Consumer<ScheduledMachine> onMachineRemoved) {
         this.worker = worker;
         this.index = index;
         this.faultLog = faultLog;
         this.blockUpdates = blockUpdates;
+        this.entities = entities;
         this.onMachineAdded = onMachineAdded;
         this.onMachineRemoved = onMachineRemoved;
         index.watchAreas(this::onAreaChanged);
@@ -188,10 +191,13 @@ final class OwnedMachines {
         var machines = new ArrayList<ScheduledMachine>(listing.entries().size());
         var addedEntries = new ArrayList<MachineIndex.Entry>();
         MachineIndex.Entry updatesEntry = null;
+        MachineIndex.Entry entitiesEntry = null;
         for (MachineIndex.Entry entry : listing.entries()) {
             ScheduledMachine machine = removedMachines.remove(entry);
             if (entry.isBlockUpdates()) {
                 updatesEntry = entry;
+            } else if (entry.isEntities()) {
+                entitiesEntry = entry;
             } else if (machine == null) {
                 addedEntries.add(entry);
             } else {
@@ -199,10 +205,14 @@ final class OwnedMachines {
             }
         }
         blockUpdates.setIndexEntry(listing.chunkId(), updatesEntry);
+        entities.setIndexEntry(listing.chunkId(), entitiesEntry);
         removedMachines.values().forEach(onMachineRemoved);
         machineCount -= removedMachines.size();
         scheduleMachines(addedEntries, machines);
-        int excessCount = listing.entries().size() - machines.size() - (updatesEntry == null ? 0 : 1);
+        int excessCount = listing.entries().size()
+                - machines.size()
+                - (updatesEntry == null ? 0 : 1)
+                - (entitiesEntry == null ? 0 : 1);
         if (excessCount > 0) {
             machines.trimToSize();
             faultLog.reportUnscheduledMachines(listing.chunkId(), excessCount, getMaxMachineCount());

@@ -6,15 +6,16 @@ import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.ExecutionResult;
-import dev.wildhearth.engine.PlayerSpawn;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.engine.SessionEdit;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.worker.scheduling.RuleRunner;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
@@ -23,11 +24,13 @@ import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A login, or the saving of a position. */
+/** A login, or the saving of a position, which may be a logout. */
 final class ConnectionTask extends PlayerTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionTask.class);
 
@@ -36,6 +39,8 @@ final class ConnectionTask extends PlayerTask {
 
     /** Bounds the search for a spawn position, if whole chunks have been filled. */
     private static final int MAX_SPAWN_CHUNK_COUNT = 16;
+
+    private record PlayerState(boolean hasLoggedIn, boolean hasSession) {}
 
     private final Engine engine;
     private final RuleRunner rules;
@@ -50,8 +55,11 @@ final class ConnectionTask extends PlayerTask {
     /** The result of the search. */
     private @Nullable BlockPosition freePosition;
 
-    private @Nullable PlayerSpawn spawn;
-    private boolean hasSpawnRuleFailed;
+    /** Null if no rule is to run. */
+    private @Nullable SessionEdit sessionEdit;
+
+    /** The state for which the rules were selected. Another worker may change it while they wait for resources. */
+    private @Nullable PlayerState preparedState;
 
     ConnectionTask(Context context, RuleRunner rules, PlayerRequest request, GatewayConnection gateway) {
         super(context, request, gateway);
@@ -71,7 +79,11 @@ final class ConnectionTask extends PlayerTask {
 
     @Override
     protected Object createFailureKey() {
-        return List.of(request.getClass(), getPlayerId(), spawn != null, spawnOrigin != null);
+        return List.of(
+                request.getClass(),
+                getPlayerId(),
+                sessionEdit == null ? 0 : sessionEdit.getRuleId(),
+                spawnOrigin != null);
     }
 
     @Override
@@ -79,18 +91,17 @@ final class ConnectionTask extends PlayerTask {
         if (request instanceof PlayerRequest.Login login) {
             return tryExecuteLogin(login, getPlayerRecord());
         }
-        savePosition((PlayerRequest.SavePosition) request, getPlayerRecord());
-        return true;
+        return trySavePosition((PlayerRequest.SavePosition) request, getPlayerRecord());
     }
 
-    /** The search skips an unavailable chunk. The spawn rule runs only once, so the gateway retries that login. */
+    /** The search skips an unavailable chunk. A rule runs only once, so the gateway retries that request. */
     @Override
     protected boolean tryRefuse(Outcome outcome) {
-        if (spawn != null) {
+        if (sessionEdit != null) {
             if (Refusals.isUnavailability(outcome)) {
                 return false;
             }
-            skipSpawnRule(outcome.reason());
+            skipFailedRule(sessionEdit, outcome.reason());
             return true;
         }
         boolean isSearching = spawnOrigin != null;
@@ -140,38 +151,55 @@ final class ConnectionTask extends PlayerTask {
         return true;
     }
 
-    /** Returns false if the spawn rule needs other resources. */
+    /** Returns false if the rules need other resources. */
     private boolean tryCommitLogin(PlayerRequest.Login login, PlayerRecord player) {
-        BlockPosition position = player.getPosition().isEmpty() ? freePosition : null;
-        boolean needsSpawnRule = !player.hasLoggedIn() && !hasSpawnRuleFailed;
-        if (needsSpawnRule && spawn != null) {
-            return tryRunSpawnRule(login, player, spawn);
-        }
-        if (needsSpawnRule) {
-            BlockPosition defaultPosition =
-                    position != null ? position : login.travelOrigin().position();
-            spawn = rules.getEngine()
-                    .prepareSpawn(new Actor(login.playerId(), defaultPosition, login.permissions()))
-                    .orElse(null);
-            if (spawn != null) {
-                resources = spawn.getEdit().getResources();
+        BlockPosition foundPosition = player.getPosition().isEmpty() ? freePosition : null;
+        BlockPosition position = foundPosition != null
+                ? foundPosition
+                : player.getPosition().orElse(login.travelOrigin().position());
+        var state = new PlayerState(player.hasLoggedIn(), hasSession(player));
+        if (!state.equals(preparedState)) {
+            var edit = new SessionEdit(engine, new Actor(login.playerId(), position, login.permissions()));
+            if (!state.hasLoggedIn()) {
+                edit.addSpawnRule();
+            }
+            if (runsSessionRules()) {
+                if (state.hasSession()) {
+                    edit.addLogoutRules();
+                }
+                edit.addLoginRules();
+            }
+            if (trySelectRules(edit, state)) {
                 return false;
             }
         }
-        commitLogin(login, player, new ArrayList<>(), position, 0);
-        return true;
+        return tryRunRules(position, changes -> commitLogin(login, player, changes, foundPosition));
     }
 
-    private boolean tryRunSpawnRule(PlayerRequest.Login login, PlayerRecord player, PlayerSpawn prepared) {
-        switch (rules.executeEdit(
-                prepared.getEdit(), login.travelOrigin().position().getChunkId())) {
+    /** Returns whether {@code edit} has a rule, in which case the resources have changed. */
+    private boolean trySelectRules(SessionEdit edit, PlayerState state) {
+        preparedState = state;
+        sessionEdit = edit.isEmpty() ? null : edit;
+        if (sessionEdit != null) {
+            resources = edit.getEdit().getResources();
+        }
+        return sessionEdit != null;
+    }
+
+    /** Passes the changes of the rules, if any, to {@code committer}. Returns false if the resources have changed. */
+    private boolean tryRunRules(BlockPosition position, Consumer<List<ResourceChange>> committer) {
+        if (sessionEdit == null) {
+            committer.accept(new ArrayList<>(1));
+            return true;
+        }
+        switch (rules.executeEdit(sessionEdit.getEdit(), position.getChunkId())) {
             case ExecutionResult.Applied applied -> {
                 output = applied.output();
-                commitLogin(login, player, applied.changes(), prepared.getPosition(), prepared.getRuleId());
+                committer.accept(applied.changes());
             }
             case ExecutionResult.Deferred() -> onAborted();
             case ExecutionResult.Rejected rejected -> {
-                skipSpawnRule(rejected.reason());
+                skipFailedRule(sessionEdit, rejected.reason());
                 return false;
             }
             case ExecutionResult.Incomplete() -> {
@@ -181,37 +209,65 @@ final class ConnectionTask extends PlayerTask {
         return true;
     }
 
-    private void skipSpawnRule(String reason) {
+    private void skipFailedRule(SessionEdit edit, String reason) {
         LOGGER.warn(
-                "the spawn rule has failed, so the player starts at the default position: playerId={} reason={}",
+                "a spawn, login or logout rule has failed, and is skipped: playerId={} ruleId={} reason={}",
                 request.playerId(),
+                edit.removeFailedRule(),
                 reason);
-        hasSpawnRuleFailed = true;
-        spawn = null;
         selectSpawnOrigin(null);
+        var _ = trySelectRules(edit, requireNonNull(preparedState));
     }
 
-    /** {@code spawnPosition} is null unless this login gives the player a position. */
+    /** {@code foundPosition} is the result of the search, for a player who has no position. */
     private void commitLogin(
             PlayerRequest.Login login,
             PlayerRecord player,
             List<ResourceChange> changes,
-            @Nullable BlockPosition spawnPosition,
-            int ruleId) {
+            @Nullable BlockPosition foundPosition) {
         long epoch = player.getEpoch() + 1;
         long lastSequenceNumber = player.getLastSequenceNumber();
         ResourceChange.applyMutation(changes, player, new Mutation.SetConnection(epoch, login.clientId()));
         Mutation.SetTravelOrigin travelOrigin = login.travelOrigin();
+        BlockPosition spawnPosition = sessionEdit == null
+                ? foundPosition
+                : sessionEdit.findSpawnPosition().orElse(foundPosition);
         if (spawnPosition != null) {
             ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(spawnPosition));
             travelOrigin = new Mutation.SetTravelOrigin(spawnPosition, travelOrigin.unixMillis());
         }
         ResourceChange.applyMutation(changes, player, travelOrigin);
-        commitChanges(
+        setSession(changes, player, runsSessionRules());
+        commitWithRules(
                 changes,
-                0,
-                ruleId,
                 commit -> new PlayerReply.LoggedIn(login.requestId(), epoch, lastSequenceNumber, commit.position()));
+    }
+
+    /** A logout and a login can share a batch, and an undo must tell the changes of their rules apart. */
+    private void commitWithRules(List<ResourceChange> changes, Function<Commit, PlayerReply> replyFactory) {
+        if (sessionEdit != null && sessionEdit.hasSessionRule()) {
+            commitAsStep(changes, sessionEdit.getRuleId(), replyFactory);
+        } else {
+            commitChanges(changes, 0, sessionEdit == null ? 0 : sessionEdit.getRuleId(), replyFactory);
+        }
+    }
+
+    /** Before that version, gateways report no logout. */
+    private boolean runsSessionRules() {
+        return engine.getRules().hasSessionRules() && rules.getClusterVersion() >= EntityState.CLUSTER_VERSION;
+    }
+
+    private static boolean hasSession(PlayerRecord player) {
+        return player.getCustomValue(PlayerRecord.SESSION_KEY).length > 0;
+    }
+
+    private static void setSession(List<ResourceChange> changes, PlayerRecord player, boolean hasSession) {
+        if (hasSession != hasSession(player)) {
+            ResourceChange.applyMutation(
+                    changes,
+                    player,
+                    new Mutation.SetCustomData(PlayerRecord.SESSION_KEY, new byte[hasSession ? 1 : 0]));
+        }
     }
 
     /** A kick refuses only the client that it disconnected. A record without an epoch has had no kick. */
@@ -230,22 +286,37 @@ final class ConnectionTask extends PlayerTask {
         return login.isResume() ? idDifference != 0 : idDifference > 0 && idDifference <= MAX_LOGIN_ATTEMPTS;
     }
 
-    private void savePosition(PlayerRequest.SavePosition save, PlayerRecord player) {
+    /** Returns false if the logout rules need other resources. */
+    private boolean trySavePosition(PlayerRequest.SavePosition save, PlayerRecord player) {
         if (save.epoch() != player.getEpoch()) {
             commitSuperseded();
-        } else {
-            var changes = new ArrayList<ResourceChange>(1);
-            ResourceChange.applyMutation(
-                    changes,
-                    player,
-                    new Mutation.SetPosition(save.travelOrigin().position()));
-            ResourceChange.applyMutation(changes, player, save.travelOrigin());
-            Teleport teleport = player.findPendingTeleport();
-            if (teleport != null && teleport.number() == save.teleportNumber()) {
-                ResourceChange.applyMutation(
-                        changes, player, new Mutation.SetCustomData(Teleport.DATA_KEY, new byte[0]));
-            }
-            commitChanges(changes, 0, 0, _ -> new PlayerReply.LoggedOut(save.requestId()));
+            return true;
         }
+        BlockPosition position = save.travelOrigin().position();
+        var state = new PlayerState(true, save.isLogout() && hasSession(player));
+        if (!state.hasSession()) {
+            sessionEdit = null;
+        } else if (!state.equals(preparedState)) {
+            var edit = new SessionEdit(engine, new Actor(save.playerId(), position, List.of()));
+            edit.addLogoutRules();
+            if (trySelectRules(edit, state)) {
+                return false;
+            }
+        }
+        return tryRunRules(position, changes -> commitPosition(save, player, changes));
+    }
+
+    private void commitPosition(PlayerRequest.SavePosition save, PlayerRecord player, List<ResourceChange> changes) {
+        ResourceChange.applyMutation(
+                changes, player, new Mutation.SetPosition(save.travelOrigin().position()));
+        ResourceChange.applyMutation(changes, player, save.travelOrigin());
+        Teleport teleport = player.findPendingTeleport();
+        if (teleport != null && teleport.number() == save.teleportNumber()) {
+            ResourceChange.applyMutation(changes, player, new Mutation.SetCustomData(Teleport.DATA_KEY, new byte[0]));
+        }
+        if (save.isLogout()) {
+            setSession(changes, player, false);
+        }
+        commitWithRules(changes, _ -> new PlayerReply.LoggedOut(save.requestId()));
     }
 }

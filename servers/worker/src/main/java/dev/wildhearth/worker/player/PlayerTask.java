@@ -150,6 +150,16 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
                 .addEdit(this, changes, new ResourceDelta.Cause(getPlayerId(), sequenceNumber, ruleId, changes.size()));
     }
 
+    /** Commits {@code changes} like a step of the player's machine, which has an id that is unique in its batch. */
+    void commitAsStep(List<ResourceChange> changes, int ruleId, Function<Commit, PlayerReply> newReplyFactory) {
+        replyFactory = newReplyFactory;
+        CommitPipeline pipeline = context.pipeline();
+        pipeline.addEdit(
+                this,
+                changes,
+                new ResourceDelta.Cause(0, pipeline.getNextEditNumber(), ruleId, changes.size(), playerId));
+    }
+
     /** Sends a reply that depends on cached state once that state is known to be committed and current. */
     void commitRead(Function<Commit, PlayerReply> newReplyFactory) {
         commitChanges(List.of(), 0, 0, newReplyFactory);

@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.edit.QueryProtocol;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.engine.Environment;
 import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PlayerPositions;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.runtime.EventLoop;
@@ -112,6 +113,16 @@ final class QueryTask implements Environment {
     @Override
     public long getCurrentTick() {
         return worker.getWorldClock().getTick();
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return worker.ruleInputs().clusterVersion().getAsInt();
+    }
+
+    @Override
+    public PlayerPositions getPlayerPositions() {
+        return worker.ruleInputs().positions();
     }
 
     @Override

@@ -6,8 +6,10 @@ import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.Environment;
 import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PlayerPositions;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.context.RuleInputs;
 import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.UndoOperationWatch;
 import dev.wildhearth.worker.lease.SessionLeases;
@@ -30,6 +32,8 @@ public final class RuleRunner implements Environment {
     private final SessionLeases leases;
     private final LoadTracker load;
     private final BlockUpdateTimer updateTimer;
+    private final EntityTimer entityTimer;
+    private final RuleInputs inputs;
     private final SuspendedOwners suspendedOwners;
     private final UndoOperationWatch undoOperation;
     private final SessionId sessionId;
@@ -46,12 +50,16 @@ public final class RuleRunner implements Environment {
             SessionLeases leases,
             LoadTracker load,
             BlockUpdateTimer updateTimer,
+            EntityTimer entityTimer,
+            RuleInputs inputs,
             SuspendedOwners suspendedOwners,
             UndoOperationWatch undoOperation,
             SessionId sessionId) {
         this.suspendedOwners = suspendedOwners;
         this.undoOperation = undoOperation;
         this.updateTimer = updateTimer;
+        this.entityTimer = entityTimer;
+        this.inputs = inputs;
         this.engine = engine;
         this.loop = loop;
         this.leases = leases;
@@ -128,6 +136,21 @@ public final class RuleRunner implements Environment {
     @Override
     public void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {
         updateTimer.onBlockUpdateScheduled(chunkId, dueTick);
+    }
+
+    @Override
+    public void onEntityDue(ResourceId chunkId, long dueTick) {
+        entityTimer.onEntityDue(chunkId, dueTick);
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return inputs.clusterVersion().getAsInt();
+    }
+
+    @Override
+    public PlayerPositions getPlayerPositions() {
+        return inputs.positions();
     }
 
     @Override

@@ -32,4 +32,23 @@ public sealed interface Write {
     /** The machine at {@code index} has made its step of {@code tick}. */
     @Tag(8)
     record StepWrite(int index, long tick) implements Write {}
+
+    /** Stores an entity at {@code index}, which is also that of its container. An {@code entityId} of 0 removes it. */
+    @Tag(9)
+    record EntityWrite(int index, long entityId) implements Write {
+        /** The indexes of entities follow those of blocks. */
+        public static final int FIRST_INDEX = 1 << 16;
+
+        /** The name of the entry that holds an entity's motion. */
+        public static final String MOTION_NAME = "motion";
+
+        /** Returns the prefix of the {@link DataWrite} keys that hold the attributes of the entity at {@code index}. */
+        public static String formatKeyPrefix(int index) {
+            return "wildhearth/entity/" + index + "/";
+        }
+    }
+
+    /** The entity at {@code index} has made its step of {@code tick}. */
+    @Tag(10)
+    record EntityStepWrite(int index, long tick) implements Write {}
 }

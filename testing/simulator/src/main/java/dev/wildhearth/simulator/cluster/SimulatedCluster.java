@@ -2,6 +2,7 @@ package dev.wildhearth.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.checker.format.FaultTimeline;
 import dev.wildhearth.chunkstore.storage.RowStore;
@@ -25,6 +26,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +52,7 @@ public final class SimulatedCluster {
     private final BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory;
     private final Trace trace;
     private final FaultTimeline timeline = new FaultTimeline();
-    private final RuleRegistry rules = new RuleRegistry(List.of(new WildhearthPlugin(), new EscrowPlugin()));
+    private final List<GamePlugin> plugins = new ArrayList<>(List.of(new WildhearthPlugin(), new EscrowPlugin()));
     private final NodeContext adminContext;
 
     /** Includes nodes that have been removed from the topology. */
@@ -99,6 +101,11 @@ public final class SimulatedCluster {
     /** Makes gateways see {@code queuedBytes} in their sockets to the clients of {@code hostId}. Frames are not delayed. */
     public void setSocketBacklog(NodeId hostId, long queuedBytes) {
         socketBacklogs.put(hostId, queuedBytes);
+    }
+
+    /** Applies to the workers that start from now on. */
+    public void addPlugin(GamePlugin plugin) {
+        plugins.add(plugin);
     }
 
     public void startNodes() {
@@ -239,7 +246,7 @@ public final class SimulatedCluster {
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
             case COMMITLOG -> assembly.createCommitLog(settings.commitLog(), settings.consensus());
             case CHUNKSTORE -> assembly.createChunkStore(settings.chunkStore(), rows);
-            case WORKER -> assembly.createWorker(settings.worker(), rules);
+            case WORKER -> assembly.createWorker(settings.worker(), new RuleRegistry(plugins));
             case GATEWAY -> {
                 Gateway gateway = assembly.createGateway(settings.gateway(), PlayerTransport::parseToken);
                 PlayerTransport.acceptPlayers(

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -35,6 +36,7 @@ public final class Workload {
     private final SimulatedCluster cluster;
     private final HistoryRecorder history;
     private final Choices choices;
+    private final Optional<EntityWorkload> entities;
     private final List<Long> playerIds;
     private final int maxStepIntervalMillis;
     private final double connectionChangeProbability;
@@ -48,6 +50,11 @@ public final class Workload {
     private int stepCount;
 
     public Workload(SimulatedCluster cluster, HistoryRecorder history) {
+        this(cluster, history, Optional.empty());
+    }
+
+    public Workload(SimulatedCluster cluster, HistoryRecorder history, Optional<EntityWorkload> entities) {
+        this.entities = entities;
         this.cluster = cluster;
         this.history = history;
         choices = cluster.getChoices();
@@ -111,11 +118,15 @@ public final class Workload {
                     () -> countSteps(label) > requireNonNull(initialStepCounts.get(label)),
                     () -> "machine does not step: label=" + label);
         }
+        entities.ifPresent(workload -> workload.checkProgress(
+                () -> clients.stream().filter(PlayerClient::isAdmin).findFirst().orElseThrow()));
+        waitUntilResolved();
     }
 
     /** Closes the containers that machines still change, lets the views catch up, and records them. */
     public void recordFinalViews() {
         clients.forEach(client -> ActionGenerator.listMachineContainers().forEach(client.getSdk()::closeContainer));
+        entities.ifPresent(EntityWorkload::checkViews);
         cluster.getSimulation().runFor(CONVERGENCE_TIME);
         clients.removeIf(PlayerClient::isClosed);
         clients.forEach(PlayerClient::recordFinalView);
@@ -150,6 +161,7 @@ public final class Workload {
                             EscrowPlugin.createAction("escrow/" + stepCount % 2, anchor),
                             result -> cluster.getTrace().addCount("saved.escrow", result.isSaved() ? 1 : 0));
         }
+        entities.ifPresent(workload -> workload.runStep(client));
         if (choices.drawEvent(0.15)) {
             client.getSdk().openContainer(generator.drawContainer());
         }
@@ -207,6 +219,11 @@ public final class Workload {
             var view = new PredictedView();
             client = new PlayerClient(cluster, history, playerId, settings, followsRedirects, view);
             predictedViews.put(client, view);
+        } else if (entities.isPresent() && settings.viewRadiusChunks() == 1) {
+            ClientSettings viewSettings = settings;
+            client = entities.get()
+                    .startObserver(observer ->
+                            new PlayerClient(cluster, history, playerId, viewSettings, followsRedirects, observer));
         } else {
             client = new PlayerClient(cluster, history, playerId, settings, followsRedirects);
         }

@@ -75,6 +75,10 @@ public final class UndoOperator {
                     chunk.getId() + " blocks",
                     Arrays.hashCode(
                             IntStream.range(0, 1 << 16).map(chunk::getBlock).toArray()));
+            chunk.getEntities()
+                    .asMap()
+                    .forEach((key, entity) ->
+                            contents.put(Location.ofBlock(chunk.getId(), key) + " entity", entity.id()));
             chunk.getMachines()
                     .forEach((index, machine) -> contents.put(
                             Location.ofBlock(chunk.getId(), index) + " machine",

@@ -1,0 +1,268 @@
+package dev.wildhearth.gateway.view;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.protocol.EntityUpdates;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entities that one connection sees. Each flush compares the changed chunks with what the client has, so a slow link
+ * skips intermediate states. The client knows entities by id, and a crossing is an update, so none is ever shown twice.
+ *
+ * <p>The gateway's copies usually get both halves of a crossing in one step. If the target is still loading, or its
+ * partition lags, the entity stays as it was until the target has caught up. So it is never missing either.
+ */
+final class EntityView {
+    /** Entities are shown within this distance, or the view's radius if that is less. */
+    private static final int MAX_RADIUS_CHUNKS = 4;
+
+    /** The bytes of updates after which a flush loads no further chunk. */
+    private static final int LOAD_BYTES_PER_FLUSH = 32 << 10;
+
+    private final class Cell implements Runnable {
+        final ChunkEntry entry;
+
+        /** Null until the chunk is loaded. */
+        @Nullable
+        ChunkEntities entities;
+
+        /** The chunk's entities at the last flush that read them. */
+        Long2ObjectMap<PublicEntity> seenEntities = Long2ObjectMaps.emptyMap();
+
+        Cell(ChunkEntry entry) {
+            this.entry = entry;
+        }
+
+        @Override
+        public void run() {
+            if (changedCells.isEmpty()) {
+                flushRequester.run();
+            }
+            changedCells.add(this);
+        }
+    }
+
+    /** A shown entity has left for {@code chunkId}, at or before the log {@code position}. */
+    private record Transit(ResourceId chunkId, long position) {}
+
+    private final ViewService service;
+    private final ChunkCache cache;
+    private final ViewAllowance allowance;
+    private final long minPosition;
+    private final Runnable flushRequester;
+    private final Map<ResourceId, Cell> cells = new LinkedHashMap<>();
+    private final Set<Cell> loadingCells = new LinkedHashSet<>();
+    private final Set<Cell> changedCells = new LinkedHashSet<>();
+    private final Long2ObjectMap<PublicEntity> shownEntities = new Long2ObjectOpenHashMap<>();
+    private final Map<Long, Transit> transits = new LinkedHashMap<>();
+    private @Nullable ChunkSquare square;
+    private boolean isCompletionReported;
+
+    EntityView(ViewService service, ViewAllowance allowance, long minPosition, Runnable flushRequester) {
+        this.service = service;
+        cache = service.getChunkCache();
+        this.allowance = allowance;
+        this.minPosition = minPosition;
+        this.flushRequester = flushRequester;
+    }
+
+    /** Moves the view to {@code center}, and writes what has changed. Requests another flush while anything waits. */
+    void writeUpdates(FrameBuilder frame, ResourceId center, int viewRadiusChunks, boolean isCongested) {
+        ChunkSquare newSquare = service.createSquare(center, Math.min(viewRadiusChunks, MAX_RADIUS_CHUNKS));
+        if (newSquare.equals(square) && !hasPendingWork()) {
+            return;
+        }
+        if (!isCongested) {
+            EntityUpdates.Builder message = EntityUpdates.newBuilder();
+            moveSquare(newSquare);
+            loadCells();
+            // Only a worker that has entities reports the time, without which no motion has a meaning.
+            if (service.getWorldTime().isSet()
+                    || changedCells.stream().allMatch(cell -> getEntities(cell).isEmpty())) {
+                compareCells(frame, message);
+                resolveTransits(message);
+                writeMessage(frame, message);
+            }
+        }
+        if (isCongested || hasPendingWork()) {
+            flushRequester.run();
+        }
+    }
+
+    void close() {
+        cells.values().forEach(this::releaseCell);
+        cells.clear();
+    }
+
+    private boolean hasPendingWork() {
+        return !changedCells.isEmpty() || !loadingCells.isEmpty() || !transits.isEmpty() || !isCompletionReported;
+    }
+
+    /** The entities of a released chunk are in transit, because they may have just moved to one that stays. */
+    private void moveSquare(ChunkSquare newSquare) {
+        if (newSquare.equals(square)) {
+            return;
+        }
+        square = newSquare;
+        newSquare.forEachChunk((chunkX, chunkZ) ->
+                cells.computeIfAbsent(ResourceId.ofChunk(chunkX, chunkZ), chunkId -> {
+                    var cell = new Cell(cache.retainEntry(chunkId));
+                    allowance.chargeSubscription();
+                    loadingCells.add(cell);
+                    return cell;
+                }));
+        cells.values().removeIf(cell -> {
+            boolean isOutside = !newSquare.contains(cell.entry.chunkId.getChunkX(), cell.entry.chunkId.getChunkZ());
+            if (isOutside) {
+                cell.seenEntities.keySet().forEach((long entityId) -> startTransit(entityId, cell));
+                releaseCell(cell);
+            }
+            return isOutside;
+        });
+    }
+
+    private void loadCells() {
+        int byteCount = 0;
+        for (Cell cell : List.copyOf(loadingCells)) {
+            if (byteCount >= LOAD_BYTES_PER_FLUSH || !allowance.hasRemaining()) {
+                return;
+            }
+            if (tryLoadCell(cell)) {
+                loadingCells.remove(cell);
+                changedCells.add(cell);
+                int cellBytes = getEntities(cell).values().stream()
+                        .mapToInt(entity -> entity.createUpdate(null).getSerializedSize())
+                        .sum();
+                allowance.chargeBytes(cellBytes);
+                byteCount += cellBytes;
+            }
+        }
+    }
+
+    private boolean tryLoadCell(Cell cell) {
+        ChunkEntry entry = cell.entry;
+        ChunkContents contents = entry.entities == null ? cache.findContents(entry) : null;
+        if (entry.entities == null && (contents == null || !contents.hasContainers())) {
+            cache.fetchContainers(entry, allowance);
+            return false;
+        }
+        if (!cache.hasReached(entry, minPosition) || !cache.isSettled(entry)) {
+            return false;
+        }
+        if (entry.entities == null) {
+            entry.entities = new ChunkEntities(requireNonNull(contents).getChunk());
+        }
+        cell.entities = entry.entities;
+        cell.entities.addListener(cell);
+        return true;
+    }
+
+    private void compareCells(FrameBuilder frame, EntityUpdates.Builder message) {
+        List<Cell> comparedCells = List.copyOf(changedCells);
+        changedCells.clear();
+        for (Cell cell : comparedCells) {
+            Long2ObjectMap<PublicEntity> entities = getEntities(cell);
+            cell.seenEntities.keySet().forEach((long entityId) -> {
+                if (!entities.containsKey(entityId)) {
+                    startTransit(entityId, cell);
+                }
+            });
+            cell.seenEntities = entities;
+            frame.includePosition(cell.entry.getPosition());
+        }
+        for (Cell cell : comparedCells) {
+            cell.seenEntities.values().forEach(entity -> showEntity(entity, cell, message));
+        }
+    }
+
+    private void showEntity(PublicEntity entity, Cell cell, EntityUpdates.Builder message) {
+        PublicEntity shown = shownEntities.get(entity.id());
+        boolean wasInTransit = !transits.isEmpty() && transits.remove(entity.id()) != null;
+        if (shown != null && !shown.chunkId().equals(entity.chunkId()) && !wasInTransit) {
+            // One of the two chunks lags. This one is compared again until the other has lost the entity.
+            changedCells.add(cell);
+        } else if (!entity.equals(shown)) {
+            shownEntities.put(entity.id(), entity);
+            message.addUpdates(entity.createUpdate(shown));
+        }
+    }
+
+    /** Without a departure, the transit leads to {@code source} itself, and ends with the entity's removal. */
+    private void startTransit(long entityId, Cell source) {
+        PublicEntity shown = shownEntities.get(entityId);
+        if (shown != null && shown.chunkId().equals(source.entry.chunkId)) {
+            ResourceId targetId = requireNonNull(source.entities).findTargetChunk(entityId);
+            transits.put(
+                    entityId,
+                    targetId == null
+                            ? new Transit(source.entry.chunkId, 0)
+                            : new Transit(targetId, source.entry.getPosition()));
+        }
+    }
+
+    private void resolveTransits(EntityUpdates.Builder message) {
+        for (long entityId : List.copyOf(transits.keySet())) {
+            if (!tryContinueTransit(entityId)) {
+                transits.remove(entityId);
+                shownEntities.remove(entityId);
+                message.addRemovedEntityIds(entityId);
+            }
+        }
+    }
+
+    /** Follows the entity's departures, and returns false if they end at a chunk that lacks it, or outside the view. */
+    private boolean tryContinueTransit(long entityId) {
+        Transit transit = requireNonNull(transits.get(entityId));
+        var visitedIds = new HashSet<ResourceId>();
+        while (true) {
+            Cell cell = cells.get(transit.chunkId());
+            if (cell == null || transit.position() == 0) {
+                return false;
+            }
+            if (cell.entities == null || !cache.hasReached(cell.entry, transit.position())) {
+                transits.put(entityId, transit);
+                return true;
+            }
+            ResourceId targetId = cell.entities.findTargetChunk(entityId);
+            if (targetId == null || !visitedIds.add(transit.chunkId())) {
+                return false;
+            }
+            transit = new Transit(targetId, Math.max(transit.position(), cell.entry.getPosition()));
+        }
+    }
+
+    private void writeMessage(FrameBuilder frame, EntityUpdates.Builder message) {
+        if (!isCompletionReported && loadingCells.isEmpty()) {
+            isCompletionReported = true;
+            message.setIsComplete(true);
+        }
+        if (message.getUpdatesCount() > 0 || message.getRemovedEntityIdsCount() > 0 || message.getIsComplete()) {
+            message.setWorldTimeMillis(service.getWorldTime().getMillis());
+            frame.append(ServerFrame.newBuilder().setEntityUpdates(message).build());
+        }
+    }
+
+    private void releaseCell(Cell cell) {
+        if (cell.entities != null && cell.entities.removeListener(cell)) {
+            cell.entry.entities = null;
+        }
+        loadingCells.remove(cell);
+        changedCells.remove(cell);
+        cache.releaseEntry(cell.entry);
+    }
+
+    private static Long2ObjectMap<PublicEntity> getEntities(Cell cell) {
+        return requireNonNull(cell.entities).getEntities();
+    }
+}

@@ -1,0 +1,181 @@
+package dev.wildhearth.worker.context;
+
+import dev.wildhearth.api.PlayerPosition;
+import dev.wildhearth.cluster.edit.PositionProtocol;
+import dev.wildhearth.cluster.lock.WorldClock;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.engine.PlayerPositions;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.EntityState;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The positions that gateways report to this worker, while it needs them. */
+public final class PositionFeed implements PlayerPositions {
+    private static final long CONNECT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A gateway that is silent for this long has probably lost its players. */
+    private static final long EXPIRY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private record Report(PositionProtocol.Player player, long receiptNanos) {}
+
+    /** {@code chunkIds} are those that have a player. */
+    private record AreaPlayers(List<Report> reports, Set<ResourceId> chunkIds) {}
+
+    private final NodeContext context;
+    private final PlacementView placement;
+    private final WorldClock worldClock;
+    private final Map<NodeId, Link> links = new TreeMap<>();
+    private final Long2ObjectMap<Report> reportsByPlayer = new Long2ObjectOpenHashMap<>();
+    private final Map<AreaId, AreaPlayers> playersByArea = new HashMap<>();
+    private long nextConnectNanos = Long.MIN_VALUE;
+    private boolean isIndexOutdated;
+
+    public PositionFeed(NodeContext context, PlacementView placement, WorldClock worldClock) {
+        this.worldClock = worldClock;
+        this.context = context;
+        this.placement = placement;
+    }
+
+    /** Is called in each tick, once the world clock is set. The answers of the other methods change only here. */
+    public void refreshPositions(boolean isNeeded) {
+        if (!isNeeded && links.isEmpty() && !isIndexOutdated) {
+            return;
+        }
+        long nowNanos = context.loop().getMonotonicNanos();
+        for (Link link : List.copyOf(links.values())) {
+            if (!isNeeded || (!link.players.isEmpty() && nowNanos - link.receiptNanos > EXPIRY_NANOS)) {
+                link.connection.close();
+                link.onClose();
+            }
+        }
+        if (isNeeded && nowNanos >= nextConnectNanos && context.getClusterVersion() >= EntityState.CLUSTER_VERSION) {
+            nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
+            var subscription = new PositionProtocol.Subscription(context.nodeId(), worldClock.getMillis());
+            for (NodeId gatewayId : context.topology().getNodes(Role.GATEWAY)) {
+                Link link = links.computeIfAbsent(gatewayId, Link::new);
+                if (link.connection.isWritable()) {
+                    link.connection.send(subscription);
+                }
+            }
+        }
+        if (isIndexOutdated) {
+            rebuildIndex();
+        }
+    }
+
+    /** The caller must not modify the result. */
+    public Set<AreaId> getOccupiedAreas() {
+        return playersByArea.keySet();
+    }
+
+    /** Returns true if a player is within {@code radiusBlocks} of a block of the chunk, and for some who are a little further. */
+    public boolean hasPlayerNearChunk(ResourceId chunkId, int radiusBlocks) {
+        int radiusChunks = Math.ceilDiv(radiusBlocks, BlockPosition.CHUNK_SIDE);
+        return streamAreas(BlockPosition.ofBlockIndex(chunkId, 0), radiusChunks * BlockPosition.CHUNK_SIDE)
+                .flatMap(area -> area.chunkIds().stream())
+                .anyMatch(occupiedId -> Math.abs(occupiedId.getChunkX() - chunkId.getChunkX()) <= radiusChunks
+                        && Math.abs(occupiedId.getChunkZ() - chunkId.getChunkZ()) <= radiusChunks);
+    }
+
+    @Override
+    public boolean coversRadius(BlockPosition center, int radiusBlocks) {
+        return isOwned(AreaId.ofChunk(center.getChunkId()))
+                || AreaId.listAreasNear(center, radiusBlocks).stream()
+                        .allMatch(areaId -> areaId.listNeighborhood().stream().anyMatch(this::isOwned));
+    }
+
+    @Override
+    public Stream<PlayerPosition> streamPlayersNear(BlockPosition center, int radiusBlocks) {
+        return streamAreas(center, radiusBlocks)
+                .flatMap(area -> area.reports().stream())
+                .filter(report ->
+                        report.player().position().computeSquaredDistance(center) <= (long) radiusBlocks * radiusBlocks)
+                .map(this::toPosition);
+    }
+
+    @Override
+    public Optional<PlayerPosition> findPosition(long playerId) {
+        return Optional.ofNullable(reportsByPlayer.get(playerId)).map(this::toPosition);
+    }
+
+    private boolean isOwned(AreaId areaId) {
+        return context.nodeId().equals(placement.findOwner(areaId).orElse(null));
+    }
+
+    private Stream<AreaPlayers> streamAreas(BlockPosition center, int radiusBlocks) {
+        return AreaId.listAreasNear(center, radiusBlocks).stream()
+                .map(playersByArea::get)
+                .filter(Objects::nonNull);
+    }
+
+    private PlayerPosition toPosition(Report report) {
+        long ageMillis = TimeUnit.NANOSECONDS.toMillis(context.loop().getMonotonicNanos() - report.receiptNanos());
+        return new PlayerPosition(
+                report.player().playerId(), report.player().position(), Math.clamp(ageMillis, 0, Integer.MAX_VALUE));
+    }
+
+    private void rebuildIndex() {
+        isIndexOutdated = false;
+        reportsByPlayer.clear();
+        playersByArea.clear();
+        for (Link link : links.values()) {
+            for (PositionProtocol.Player player : link.players) {
+                Report previous = reportsByPlayer.get(player.playerId());
+                if (previous == null || previous.player().epoch() < player.epoch()) {
+                    reportsByPlayer.put(player.playerId(), new Report(player, link.receiptNanos));
+                }
+            }
+        }
+        for (Report report : reportsByPlayer.values()) {
+            ResourceId chunkId = report.player().position().getChunkId();
+            AreaPlayers area = playersByArea.computeIfAbsent(
+                    AreaId.ofChunk(chunkId), _ -> new AreaPlayers(new ArrayList<>(2), new HashSet<>(2)));
+            area.reports().add(report);
+            area.chunkIds().add(chunkId);
+        }
+    }
+
+    private final class Link implements ConnectionHandler<PositionProtocol.Positions> {
+        final NodeId gatewayId;
+        final Connection<PositionProtocol.Subscription> connection;
+        List<PositionProtocol.Player> players = List.of();
+        long receiptNanos;
+
+        Link(NodeId gatewayId) {
+            this.gatewayId = gatewayId;
+            connection = context.network().connect(gatewayId, PositionProtocol.PROTOCOL, this);
+        }
+
+        @Override
+        public void onMessage(PositionProtocol.Positions positions) {
+            players = positions.players();
+            receiptNanos = context.loop().getMonotonicNanos();
+            isIndexOutdated = true;
+        }
+
+        @Override
+        public void onClose() {
+            isIndexOutdated |= links.remove(gatewayId, this);
+        }
+    }
+}

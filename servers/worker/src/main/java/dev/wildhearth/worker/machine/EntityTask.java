@@ -1,0 +1,148 @@
+package dev.wildhearth.worker.machine;
+
+import dev.wildhearth.engine.EntityEdit;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.engine.RuleOutput;
+import dev.wildhearth.worker.commit.BatchedEdit;
+import dev.wildhearth.worker.commit.CommitPipeline;
+import dev.wildhearth.worker.context.WorkerMetrics;
+import dev.wildhearth.worker.scheduling.PendingEdit;
+import dev.wildhearth.worker.scheduling.Refusals;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.ResourceDelta;
+import java.util.List;
+
+/** One crossing or step of an entity. A rejected crossing is followed by a stop, and a failed one is repeated. */
+final class EntityTask extends PendingEdit implements BatchedEdit {
+    // Entities' edits are counted as the steps of machines with these labels.
+    private static final String CROSSING_LABEL = "entity_crossing";
+    private static final String STEP_LABEL = "entity_step";
+
+    private final EntityVisit visit;
+    private final EntityEdit plannedEdit;
+    private final long startNanos;
+    private PreparedEdit edit;
+    private RuleOutput output = RuleOutput.NONE;
+    private boolean isStop;
+    private boolean isFinished;
+
+    EntityTask(EntityVisit visit, EntityEdit plannedEdit) {
+        this.visit = visit;
+        this.plannedEdit = plannedEdit;
+        startNanos = visit.worker.loop().getMonotonicNanos();
+        edit = plannedEdit.prepareRun(visit.worker.engine());
+    }
+
+    @Override
+    public ResourceSet getResources() {
+        return edit.getResources();
+    }
+
+    @Override
+    protected Object createFailureKey() {
+        return List.of(EntityTask.class, plannedEdit.entity().id(), plannedEdit.ruleId(), isStop);
+    }
+
+    @Override
+    protected boolean tryExecute() {
+        switch (visit.context.rules().executeEdit(edit, plannedEdit.chunkId())) {
+            case ExecutionResult.Applied applied
+            when applied.isIdle() -> {
+                getMetrics().idle().increment();
+                // Another edit has changed the motion, and its worker may fail before the new crossing.
+                retryCrossing();
+            }
+            case ExecutionResult.Applied applied -> commitChanges(applied);
+            case ExecutionResult.Rejected _ -> {
+                if (tryPrepareStop()) {
+                    return false;
+                }
+                getMetrics().rejected().increment();
+            }
+            case ExecutionResult.Deferred() -> {
+                getMetrics().skipped().increment();
+                retryCrossing();
+            }
+            case ExecutionResult.Incomplete() -> {
+                return false;
+            }
+        }
+        finishTask();
+        return true;
+    }
+
+    /** Unavailable resources are no fault of the entity, so its crossing stays due. */
+    @Override
+    protected boolean tryRefuse(Outcome outcome) {
+        return !Refusals.isUnavailability(outcome) && tryPrepareStop();
+    }
+
+    @Override
+    public boolean isDelayed() {
+        return false;
+    }
+
+    @Override
+    public RuleOutput getOutput() {
+        return output;
+    }
+
+    @Override
+    public void onCommitted(Commit commit) {
+        visit.worker.messages().publishMessages(plannedEdit.chunkId(), commit.position(), output.messages());
+        getMetrics().latency().recordNanos(commit.commitNanos() - startNanos);
+        (isStop ? getMetrics().rejected() : getMetrics().saved()).increment();
+    }
+
+    @Override
+    public void onAborted() {
+        getMetrics().failed().increment();
+        retryCrossing();
+        finishTask();
+    }
+
+    private boolean tryPrepareStop() {
+        if (isStop || !(plannedEdit instanceof EntityEdit.Crossing crossing)) {
+            return false;
+        }
+        isStop = true;
+        edit = crossing.prepareStop(visit.worker.engine());
+        return true;
+    }
+
+    private void retryCrossing() {
+        if (plannedEdit instanceof EntityEdit.Crossing) {
+            visit.retryLater();
+        }
+    }
+
+    private void commitChanges(ExecutionResult.Applied applied) {
+        output = applied.output();
+        CommitPipeline pipeline = visit.context.pipeline();
+        pipeline.addEdit(
+                this,
+                applied.changes(),
+                new ResourceDelta.Cause(
+                        0,
+                        pipeline.getNextEditNumber(),
+                        plannedEdit.ruleId(),
+                        applied.changes().size(),
+                        applied.machineOwnerId()));
+    }
+
+    /** The chunk's next visit does not wait for the commit. */
+    private void finishTask() {
+        if (!isFinished) {
+            isFinished = true;
+            visit.onTaskFinished();
+        }
+    }
+
+    private WorkerMetrics.MachineMetrics getMetrics() {
+        return visit.worker
+                .metrics()
+                .getMachineMetrics(plannedEdit instanceof EntityEdit.Crossing ? CROSSING_LABEL : STEP_LABEL);
+    }
+}
