@@ -74,13 +74,17 @@ record DeltaEffects(Map<Location, List<ValueChange>> locations, Map<Holding, Lis
     }
 
     private static ValueKey createKey(ResourceId resourceId, Mutation.Reversible mutation) {
-        Object element = switch (mutation) {
+        return new ValueKey(Location.of(resourceId, mutation), mutation.getClass(), identifyElement(mutation));
+    }
+
+    /** Returns what distinguishes the value of {@code mutation} from others of its kind at its location. */
+    static Object identifyElement(Mutation.Reversible mutation) {
+        return switch (mutation) {
             case Mutation.SetSlot set -> set.slotIndex();
             case Mutation.SetBlockData set -> set.key();
             case Mutation.SetEntityData set -> set.key();
             default -> "";
         };
-        return new ValueKey(Location.of(resourceId, mutation), mutation.getClass(), element);
     }
 
     private void addSlotChange(ResourceId resourceId, Mutation.SetSlot before, Mutation.SetSlot after) {

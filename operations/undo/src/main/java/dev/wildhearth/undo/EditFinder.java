@@ -2,6 +2,7 @@ package dev.wildhearth.undo;
 
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.EntityMutations;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.undo.EditId;
 import java.util.HashMap;
@@ -51,6 +52,7 @@ final class EditFinder {
                 query.filter().withRectangle(null).withResources(List.of()),
                 UndoProgress.Phase.SEARCHING,
                 this::addDelta);
+        edits.values().stream().filter(RecordedEdit::hasAllDeltas).forEach(RecordedEdit::separateEntities);
         edits.values().removeIf(edit -> edit.deltas().values().stream().noneMatch(this::hasRevertedMutation));
         scan.getCoverage().trimmedUntilMillis().ifPresent(history.onTrimming()::accept);
         List<RecordedEdit> sortedEdits = RecordedEdit.sortByExecution(edits.values());
@@ -67,13 +69,18 @@ final class EditFinder {
         boolean selectsResource =
                 filter.resourceIds().length > 0 || filter.rectangle().isPresent();
         return !cause.isUndoStep()
+                && (cause.ruleId() != ResourceDelta.Cause.CROSSING_RULE_ID || hasRevertedMutation(delta))
                 && (selection.getPlayerIds().isEmpty()
                         || selection.getPlayerIds().contains(cause.getAuthorId()))
                 && (hasRevertedMutation(delta) || (cause.deltaCount() > 1 && !selectsResource));
     }
 
+    /** A stored delta that sets no entity's version only moves entities. */
     private boolean hasRevertedMutation(ResourceDelta delta) {
-        return delta.mutations().stream().anyMatch(selection::revertsMutation);
+        boolean changesEntity = delta.resourceId().isEntity() || EntityDeltas.hasVersions(delta);
+        return delta.mutations().stream()
+                .anyMatch(mutation -> selection.revertsMutation(mutation)
+                        && (changesEntity || !EntityMutations.concernsEntity(mutation)));
     }
 
     private void addDelta(EditId editId, ResourceDelta delta) {

@@ -32,7 +32,8 @@ final class Format1Claims {
                 .mapToLong(reversal -> reversal.editId().position())
                 .min()
                 .orElse(0);
-        var log = new TransferLog(history, journal, history.clients(), selection, startPosition);
+        var log = new TransferLog(
+                history, journal, history.clients(), new EntityLocator(startPosition), selection, startPosition);
         var foundClaims = new ArrayList<Claim>();
         for (Reversal reversal : reversals) {
             RecordedEdit edit = edits.computeIfAbsent(reversal.editId(), RecordedEdit::new);

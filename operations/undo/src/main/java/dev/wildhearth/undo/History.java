@@ -3,11 +3,15 @@ package dev.wildhearth.undo;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditId;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,7 +28,18 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
     /** Each page's request and response repeat the positions of a query. */
     private static final int MAX_QUERY_POSITIONS = 20_000;
 
-    /** Reads the deltas that match {@code filter} in the batches of {@code editIds}, and ignores other edits. */
+    /** Reads all deltas of {@code editIds}, with those of entities in the form of {@link EntityDeltas}. */
+    void readWholeEdits(Set<EditId> editIds, BiConsumer<EditId, ResourceDelta> consumer) {
+        var entitySources = new HashMap<EditId, List<ResourceDelta>>();
+        readEdits(editIds, DeltaFilter.ALL, UndoProgress.Phase.TRACING, (editId, delta) -> {
+            consumer.accept(editId, EntityDeltas.removeEntities(delta));
+            addEntitySource(editId, delta, entitySources);
+        });
+        entitySources.forEach((editId, deltas) ->
+                EntityDeltas.extractEntities(deltas).forEach(delta -> consumer.accept(editId, delta)));
+    }
+
+    /** Reads the stored deltas that match {@code filter} in the batches of {@code editIds}, and ignores other edits. */
     void readEdits(
             Set<EditId> editIds,
             DeltaFilter filter,
@@ -45,8 +60,9 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
     }
 
     /**
-     * Reads the changes of {@code resourceIds} from {@code startPosition}. If retention has reached that range, it returns
-     * each resource's highest version that was not read.
+     * Reads the changes of {@code resourceIds} from {@code startPosition}, with those of entities in the form of {@link
+     * EntityDeltas}. If retention has reached that range, it returns each resource's highest version that was not read. For
+     * an entity that is the highest below one that was read; an undo step detects later ones.
      */
     Map<ResourceId, Long> readChanges(
             Set<ResourceId> resourceIds, long startPosition, BiConsumer<EditId, ResourceDelta> consumer) {
@@ -61,27 +77,56 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
             }
             lastVersions.put(resourceId, version);
         };
+        BiConsumer<EditId, ResourceDelta> onDelta = (editId, delta) -> {
+            if (resourceIds.contains(delta.resourceId())) {
+                onVersion.accept(delta.resourceId(), delta.version());
+                if (!delta.cause().isUndoStep()) {
+                    consumer.accept(editId, delta);
+                }
+            }
+        };
+        var entitySources = new HashMap<EditId, List<ResourceDelta>>();
         AuditScan.Coverage coverage = scanResources(resourceIds, startPosition - 1, endPosition, (editId, delta) -> {
-            onVersion.accept(delta.resourceId(), delta.version());
-            if (!delta.cause().isUndoStep()) {
-                consumer.accept(editId, delta);
+            onDelta.accept(editId, EntityDeltas.removeEntities(delta));
+            if (namesEntity(delta, resourceIds)) {
+                addEntitySource(editId, delta, entitySources);
             }
         });
+        entitySources.entrySet().stream()
+                .flatMap(edit -> EntityDeltas.extractEntities(edit.getValue()).stream()
+                        .map(delta -> Map.entry(edit.getKey(), delta)))
+                .sorted(Comparator.comparingLong(change -> change.getValue().version()))
+                .forEachOrdered(change -> onDelta.accept(change.getKey(), change.getValue()));
         if (coverage.trimmedPosition() == 0) {
             return Map.of();
         }
         coverage.trimmedUntilMillis().ifPresent(onTrimming::accept);
         // Only the present versions show whether the last changes in the range are missing.
         var presentVersions = new HashMap<ResourceId, Long>();
-        clients.readResources(
-                new TreeSet<>(resourceIds), resource -> presentVersions.put(resource.getId(), resource.getVersion()));
-        scanResources(
-                resourceIds,
-                endPosition,
-                clients.fetchLogPosition(),
-                (_, delta) -> onVersion.accept(delta.resourceId(), delta.version()));
+        var storedIds = new TreeSet<>(resourceIds);
+        storedIds.removeIf(ResourceId::isEntity);
+        if (!storedIds.isEmpty()) {
+            clients.readResources(storedIds, resource -> presentVersions.put(resource.getId(), resource.getVersion()));
+            scanResources(
+                    storedIds,
+                    endPosition,
+                    clients.fetchLogPosition(),
+                    (_, delta) -> onVersion.accept(delta.resourceId(), delta.version()));
+        }
         presentVersions.forEach((resourceId, version) -> onVersion.accept(resourceId, version + 1));
         return lostVersions;
+    }
+
+    private static boolean namesEntity(ResourceDelta delta, Set<ResourceId> resourceIds) {
+        return delta.mutations().stream()
+                .anyMatch(mutation -> mutation instanceof Mutation.SetEntityVersion set
+                        && resourceIds.contains(ResourceId.ofEntity(set.entityId())));
+    }
+
+    private static void addEntitySource(EditId editId, ResourceDelta delta, Map<EditId, List<ResourceDelta>> sources) {
+        if (EntityDeltas.hasVersions(delta) && !delta.cause().isUndoStep()) {
+            sources.computeIfAbsent(editId, _ -> new ArrayList<>(2)).add(delta);
+        }
     }
 
     private AuditScan.Coverage scanResources(

@@ -26,6 +26,9 @@ final class LaterChanges {
     /** By resource: the highest version whose change retention may have deleted. */
     private final Map<ResourceId, Long> lostVersions = new HashMap<>();
 
+    /** By entity: the last version that was read. */
+    private final Map<ResourceId, Long> readVersions = new HashMap<>();
+
     private final Set<Location> locations = new HashSet<>();
     private final UndoSelection selection;
     private final UndoJournal journal;
@@ -45,10 +48,18 @@ final class LaterChanges {
                 locations.stream().map(Location::resourceId).collect(Collectors.toSet()),
                 edits.keySet().iterator().next().position(),
                 (editId, delta) -> {
+                    if (delta.resourceId().isEntity()) {
+                        readVersions.put(delta.resourceId(), delta.version());
+                    }
                     if (!edits.containsKey(editId)) {
                         addDelta(editId, delta);
                     }
                 }));
+    }
+
+    /** Returns the version of an entity up to which its writes are known, or 0 if no selected edit changed it. */
+    long getReadVersion(ResourceId entityId) {
+        return readVersions.getOrDefault(entityId, 0L);
     }
 
     /** Adds the writes of {@code delta} that no undo has reverted. */

@@ -31,7 +31,19 @@ record RecordedEdit(EditId id, SortedMap<ResourceId, ResourceDelta> deltas) {
     }
 
     boolean hasAllDeltas() {
-        return deltas.size() == getCause().deltaCount();
+        return streamStoredIds().count() == getCause().deltaCount();
+    }
+
+    /** Returns the changed resources other than entities. */
+    Stream<ResourceId> streamStoredIds() {
+        return deltas.keySet().stream().filter(resourceId -> !resourceId.isEntity());
+    }
+
+    /** Moves the changes of entities into deltas of their own. Requires {@link #hasAllDeltas}. */
+    void separateEntities() {
+        List<ResourceDelta> entityDeltas = EntityDeltas.extractEntities(deltas.values());
+        deltas.replaceAll((_, delta) -> EntityDeltas.removeEntities(delta));
+        entityDeltas.forEach(delta -> deltas.put(delta.resourceId(), delta));
     }
 
     boolean hasOldValues() {

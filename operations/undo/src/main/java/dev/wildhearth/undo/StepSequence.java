@@ -6,6 +6,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Claim;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
+import dev.wildhearth.world.undo.EntityHint;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.PassResults;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Divides edits into consecutively numbered steps, and runs one step at a time. */
 final class StepSequence {
@@ -71,7 +73,8 @@ final class StepSequence {
                         List.of(),
                         PauseScope.NONE,
                         true,
-                        Optional.empty()))
+                        Optional.empty(),
+                        List.of()))
                 .orElseThrow(() -> new UndoException("a worker rejected the abort")));
     }
 
@@ -89,8 +92,12 @@ final class StepSequence {
      * Returns the result for each of {@code effects}, which are in the order of their reversal.
      *
      * @param confirmedPlayerIds see {@link UndoStep}
+     * @param hintFinder locates the entities of one step's effects
      */
-    List<Reversal> revertEffects(List<EditEffect> effects, Optional<List<Long>> confirmedPlayerIds) {
+    List<Reversal> revertEffects(
+            List<EditEffect> effects,
+            Optional<List<Long>> confirmedPlayerIds,
+            Function<List<EditEffect>, List<EntityHint>> hintFinder) {
         var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
         int maxEditCount = MAX_EDIT_COUNT;
@@ -108,7 +115,8 @@ final class StepSequence {
                     List.of(),
                     PauseScope.NONE,
                     false,
-                    confirmedPlayerIds);
+                    confirmedPlayerIds,
+                    hintFinder.apply(stepEffects));
             JournalEntry entry = target.runStep(step).orElse(null);
             if (entry == null && stepEffects.size() > 1) {
                 maxEditCount = stepEffects.size() / 2;
@@ -148,7 +156,8 @@ final class StepSequence {
                     isPaused ? List.of() : resourceIds,
                     scope,
                     false,
-                    Optional.empty()));
+                    Optional.empty(),
+                    List.of()));
             var _ = acceptEntry(entry.orElseGet(this::runEmptyStep));
             if (entry.isPresent()) {
                 return;

@@ -2,7 +2,6 @@ package dev.wildhearth.undo;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.Mutation;
@@ -47,6 +46,7 @@ final class TransferLog {
     private final History history;
     private final UndoJournal journal;
     private final UndoTarget target;
+    private final EntityLocator locator;
     private final UndoSelection selection;
     private final long startPosition;
 
@@ -64,7 +64,14 @@ final class TransferLog {
     private final Set<EditId> unreadEditIds = new HashSet<>();
     private final Set<ResourceId> unreadResourceIds = new TreeSet<>();
 
-    TransferLog(History history, UndoJournal journal, UndoTarget target, UndoSelection selection, long startPosition) {
+    TransferLog(
+            History history,
+            UndoJournal journal,
+            UndoTarget target,
+            EntityLocator locator,
+            UndoSelection selection,
+            long startPosition) {
+        this.locator = locator;
         this.history = history;
         this.journal = journal;
         this.target = target;
@@ -81,10 +88,7 @@ final class TransferLog {
                 readDeposits();
             } else {
                 // An unread container seemed empty, so the other requests may be needless.
-                target.readResources(
-                        unreadResourceIds,
-                        resource ->
-                                containersByResource.put(resource.getId(), new HashMap<>(resource.getContainers())));
+                readContainers();
             }
             unreadHoldings.clear();
             unreadEditIds.clear();
@@ -158,7 +162,7 @@ final class TransferLog {
     /** Returns false if a rule may account for the deposited items, as in an escrow or a bank. */
     boolean isClaimable(Transfer deposit) {
         ResourceId resourceId = deposit.holding().resourceId();
-        return resourceId.isPlayer() || (resourceId.isChunk() && !dataWriterIds.contains(deposit.editId()));
+        return resourceId.isPlayer() || (isInWorld(resourceId) && !dataWriterIds.contains(deposit.editId()));
     }
 
     /**
@@ -173,8 +177,7 @@ final class TransferLog {
         if (totals.listPayers(hop.sender()).isEmpty()) {
             return false;
         }
-        return !totals.streamChangedHoldings()
-                        .allMatch(holding -> holding.resourceId().isChunk())
+        return !totals.streamChangedHoldings().allMatch(holding -> isInWorld(holding.resourceId()))
                 || totals.streamChangedHoldings()
                                 .map(this::findContainer)
                                 .filter(Objects::nonNull)
@@ -188,7 +191,7 @@ final class TransferLog {
     /** Returns whether {@code recipients} are plain containers that are public or have one owner, like those of a conveyor. */
     private boolean areInterchangeable(EditId editId, List<Holding> recipients) {
         if (dataWriterIds.contains(editId)
-                || !recipients.stream().allMatch(holding -> holding.resourceId().isChunk())) {
+                || !recipients.stream().allMatch(holding -> isInWorld(holding.resourceId()))) {
             return false;
         }
         var ownerIds = new HashSet<Long>();
@@ -208,6 +211,23 @@ final class TransferLog {
         return values.getOrDefault(key, absentValue);
     }
 
+    /** Returns whether the resource's containers are those of blocks or of an entity. */
+    private static boolean isInWorld(ResourceId resourceId) {
+        return resourceId.isChunk() || resourceId.isEntity();
+    }
+
+    private void readContainers() {
+        List<ResourceId> entityIds =
+                unreadResourceIds.stream().filter(ResourceId::isEntity).toList();
+        entityIds.forEach(entityId -> containersByResource.put(entityId, Map.of()));
+        locator.readContainers(history, target, entityIds)
+                .forEach((entityId, container) ->
+                        containersByResource.put(entityId, Map.of(Location.ENTITY_KEY, container)));
+        target.readResources(
+                unreadResourceIds.stream().filter(id -> !id.isEntity()).toList(),
+                resource -> containersByResource.put(resource.getId(), new HashMap<>(resource.getContainers())));
+    }
+
     private void readWithdrawals() {
         unreadHoldings.forEach(holding -> withdrawalsByHolding.put(holding, new ArrayList<>()));
         lostVersions.putAll(history.readChanges(
@@ -223,7 +243,7 @@ final class TransferLog {
                         .add(createTransfer(editId, delta, holding, addedCount));
             }
         });
-        if (delta.resourceId().isNamedRecord() || (delta.resourceId().isChunk() && writesData(delta))) {
+        if (delta.resourceId().isNamedRecord() || (isInWorld(delta.resourceId()) && writesData(delta))) {
             var totals = new SlotTotals();
             totals.addDelta(delta);
             totals.streamExchangingHoldings()
@@ -245,7 +265,7 @@ final class TransferLog {
     private void readDeposits() {
         unreadEditIds.forEach(editId -> depositsByEdit.put(editId, new ArrayList<>()));
         unreadEditIds.forEach(editId -> slotTotalsByEdit.put(editId, new SlotTotals()));
-        history.readEdits(unreadEditIds, DeltaFilter.ALL, UndoProgress.Phase.TRACING, this::addDeposits);
+        history.readWholeEdits(unreadEditIds, this::addDeposits);
         unreadEditIds.forEach(
                 editId -> requireNonNull(depositsByEdit.get(editId)).sort(LOCATION_ORDER));
     }
@@ -261,8 +281,7 @@ final class TransferLog {
             dataWriterIds.add(editId);
         }
         if (streamDataWrites(delta)
-                .anyMatch(
-                        mutation -> !isTradeOffer(delta.resourceId(), mutation) && !createsCarrier(delta, mutation))) {
+                .anyMatch(mutation -> !isTradeOffer(delta.resourceId(), mutation) && !createsCarrier(delta))) {
             dataPayerIds.add(editId);
         }
     }
@@ -274,15 +293,9 @@ final class TransferLog {
     }
 
     /** An entity that is spawned to hold the items, such as a dropped stack, is their container and not their price. */
-    private static boolean createsCarrier(ResourceDelta delta, Mutation mutation) {
-        if (!(mutation instanceof Mutation.OfEntity change)) {
-            return false;
-        }
-        int key = Location.of(delta.resourceId(), change).blockIndex();
-        return delta.mutations().stream()
-                        .anyMatch(other -> other instanceof Mutation.SetEntity set && set.entityKey() == key)
-                && delta.mutations().stream()
-                        .anyMatch(other -> other instanceof Mutation.SetSlot set && set.containerKey() == key);
+    private static boolean createsCarrier(ResourceDelta delta) {
+        return delta.mutations().stream().anyMatch(Mutation.SetEntity.class::isInstance)
+                && delta.mutations().stream().anyMatch(Mutation.SetSlot.class::isInstance);
     }
 
     private boolean writesData(ResourceDelta delta) {
@@ -297,15 +310,10 @@ final class TransferLog {
                 .filter(selection::revertsMutation);
     }
 
-    /** A new entity, or its data, may be what someone got for items. A crossing or a removal gives nobody anything. */
+    /** A new entity, or its data, may be what someone got for items. A removal gives nobody anything. */
     private static boolean mayPayWithEntity(ResourceDelta delta, Mutation mutation) {
-        return delta.cause().ruleId() != ResourceDelta.Cause.CROSSING_RULE_ID
-                && switch (mutation) {
-                    case Mutation.SetEntity set -> set.entity().isPresent();
-                    case Mutation.SetEntityData set ->
-                        !delta.mutations().contains(new Mutation.SetEntity(set.entityKey(), Optional.empty()));
-                    default -> false;
-                };
+        return (mutation instanceof Mutation.SetEntity || mutation instanceof Mutation.SetEntityData)
+                && !delta.mutations().contains(new Mutation.SetEntity(Location.ENTITY_KEY, Optional.empty()));
     }
 
     private Transfer createTransfer(EditId editId, ResourceDelta delta, Holding holding, long addedCount) {

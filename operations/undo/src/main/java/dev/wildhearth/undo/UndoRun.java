@@ -11,6 +11,7 @@ import dev.wildhearth.world.undo.Claim;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditId;
+import dev.wildhearth.world.undo.EntityHint;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.Reversal;
@@ -156,6 +157,7 @@ final class UndoRun {
         if (pendingEdits.isEmpty()) {
             return;
         }
+        var locator = new EntityLocator(pendingEdits.keySet().iterator().next().position());
         Format1Claims.reconstructPaths(history, journal, selection);
         laterChanges.readChanges(history, pendingEdits);
         for (RecordedEdit edit : List.copyOf(pendingEdits.values())) {
@@ -168,7 +170,9 @@ final class UndoRun {
                 .count();
         boolean hasProgressed = true;
         while (hasProgressed) {
-            hasProgressed = runPass(Pass.WHOLE) || runPass(Pass.THROUGH_SKIPPED_EDITS) || runPass(Pass.PARTIAL);
+            hasProgressed = runPass(Pass.WHOLE, locator)
+                    || runPass(Pass.THROUGH_SKIPPED_EDITS, locator)
+                    || runPass(Pass.PARTIAL, locator);
         }
     }
 
@@ -220,7 +224,7 @@ final class UndoRun {
      * items through it, which a later undo cannot correct.
      */
     private void requireRunningPartitions(RecordedEdit edit) {
-        for (ResourceId resourceId : edit.deltas().keySet()) {
+        for (ResourceId resourceId : edit.streamStoredIds().toList()) {
             int partition = clients.getWorld().getPartition(resourceId);
             if (disputedPositions[partition] == UndoClients.STOPPED_PARTITION_POSITION) {
                 throw new UndoException("a selected edit is in a stopped partition; check `world branches`, and run the"
@@ -230,7 +234,7 @@ final class UndoRun {
     }
 
     private boolean mayBeDiscarded(RecordedEdit edit) {
-        return edit.deltas().keySet().stream()
+        return edit.streamStoredIds()
                 .anyMatch(id -> edit.id().position()
                         <= disputedPositions[clients.getWorld().getPartition(id)]);
     }
@@ -250,9 +254,10 @@ final class UndoRun {
     }
 
     /** Returns whether the pass reverted anything. */
-    private boolean runPass(Pass pass) {
+    private boolean runPass(Pass pass, EntityLocator locator) {
         boolean hasProgressed = false;
-        for (Reversal reversal : steps.revertEffects(planPass(pass).reversed(), confirmedPlayerIds)) {
+        for (Reversal reversal : steps.revertEffects(
+                planPass(pass, locator).reversed(), confirmedPlayerIds, effects -> listEntityHints(effects, locator))) {
             reversals.put(reversal.editId(), reversal);
             if (reversal.isApplied()) {
                 hasProgressed = true;
@@ -263,8 +268,22 @@ final class UndoRun {
         return hasProgressed;
     }
 
+    /** Is called for each step, because a chunk leads to the entities that have left it for only some seconds. */
+    private List<EntityHint> listEntityHints(List<EditEffect> effects, EntityLocator locator) {
+        Set<ResourceId> entityIds = effects.stream()
+                .flatMap(effect -> effect.listEntityIds().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (!entityIds.isEmpty() && !isPreview) {
+            extendHistory();
+        }
+        locator.locateEntities(history, entityIds);
+        return entityIds.stream()
+                .flatMap(entityId -> locator.createHint(entityId, laterChanges.getReadVersion(entityId)).stream())
+                .toList();
+    }
+
     /** Returns the effects in execution order. */
-    private List<EditEffect> planPass(Pass pass) {
+    private List<EditEffect> planPass(Pass pass, EntityLocator locator) {
         // An edit that changed nothing, or that claims have cancelled, gets no new result.
         pendingEdits.keySet().forEach(reversals::remove);
         pendingEdits.keySet().forEach(purchases::remove);
@@ -280,7 +299,12 @@ final class UndoRun {
             extendHistory();
         }
         var log = new TransferLog(
-                history, journal, target, selection, effects.getFirst().id().position());
+                history,
+                journal,
+                target,
+                locator,
+                selection,
+                effects.getFirst().id().position());
         ItemTracer.Plan plan = ItemTracer.addClaims(log, selection, pendingEdits, effects, pass == Pass.WHOLE);
         purchases.putAll(plan.purchases());
         return plan.effects();
@@ -312,8 +336,6 @@ final class UndoRun {
     }
 
     private static Set<ResourceId> listResourceIds(Collection<RecordedEdit> edits) {
-        return edits.stream()
-                .flatMap(edit -> edit.deltas().keySet().stream())
-                .collect(Collectors.toCollection(TreeSet::new));
+        return edits.stream().flatMap(RecordedEdit::streamStoredIds).collect(Collectors.toCollection(TreeSet::new));
     }
 }

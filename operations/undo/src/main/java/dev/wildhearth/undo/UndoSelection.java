@@ -163,9 +163,7 @@ public record UndoSelection(
         if (mutation instanceof Mutation.SetCustomData set) {
             return revertsData(set.key());
         }
-        return mutation instanceof Mutation.Reversible
-                && !(mutation instanceof Mutation.SetBlockUpdate)
-                && !UndoKeys.isEntityProgress(mutation);
+        return mutation instanceof Mutation.Reversible && !(mutation instanceof Mutation.SetBlockUpdate);
     }
 
     private boolean revertsData(String key) {

@@ -118,7 +118,7 @@ final class RecordingWorld implements Environment, UndoTarget {
 
     /** Reads no later changes, so only the engine's comparison of values detects them. */
     Reversal revertEdit(RecordedEdit edit, String... keptDataPrefixes) {
-        return steps.revertEffects(List.of(computeEffect(edit, keptDataPrefixes)), Optional.empty())
+        return steps.revertEffects(List.of(computeEffect(edit, keptDataPrefixes)), Optional.empty(), _ -> List.of())
                 .getFirst();
     }
 

@@ -1,9 +1,12 @@
 package dev.wildhearth.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.undo.ChangeCounts;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditEffect.ItemChange;
@@ -27,6 +30,10 @@ final class EditReverter {
     private final WorkingSet workingSet;
     private final EditEffect effect;
     private final List<LocationChange> locationChanges;
+
+    /** Like a player's position, a motion that has changed since prevents no reversal of the edit's other changes. */
+    private final List<LocationChange> optionalMotionChanges;
+
     private final Map<ItemStack, Long> createdItems;
     private final Map<Holding, Long> ownerIds = new HashMap<>();
     private final Set<Long> debitedPlayerIds = new HashSet<>();
@@ -38,8 +45,15 @@ final class EditReverter {
     EditReverter(WorkingSet workingSet, EditEffect effect) {
         this.workingSet = workingSet;
         this.effect = effect;
-        locationChanges =
+        List<LocationChange> changes =
                 effect.locations().stream().filter(LocationChange::changesValue).toList();
+        boolean changesOnlyMotions = effect.items().isEmpty()
+                && changes.stream().allMatch(change -> change.location().isEntityMotion());
+        Map<Boolean, List<LocationChange>> changesByIsOptional = changes.stream()
+                .collect(Collectors.partitioningBy(
+                        change -> !changesOnlyMotions && change.location().isEntityMotion()));
+        locationChanges = requireNonNull(changesByIsOptional.get(false));
+        optionalMotionChanges = requireNonNull(changesByIsOptional.get(true));
         createdItems = effect.sumCreatedItems();
         for (ItemChange change : effect.items()) {
             Holding holding = change.holding();
@@ -103,8 +117,18 @@ final class EditReverter {
                 .map(holding -> ownerIds.computeIfAbsent(holding, this::readOwnerId))
                 .filter(ownerId -> ownerId != ContainerSpec.NO_OWNER)
                 .forEach(debitedPlayerIds::add);
+        ChangeCounts changes = locations.getChanges().add(items.getChanges());
         return new Reversal(
-                effect.id(), locations.getChanges().add(items.getChanges()), items.listUsedClaims(), conflicts);
+                effect.id(),
+                changes.equals(ChangeCounts.ZERO) ? changes : changes.add(restoreMotions()),
+                items.listUsedClaims(),
+                conflicts);
+    }
+
+    private ChangeCounts restoreMotions() {
+        var motions = new LocationReverter(workingSet, optionalMotionChanges, Set.of());
+        motions.restoreFittingLocations();
+        return motions.getChanges();
     }
 
     private long readOwnerId(Holding holding) {

@@ -189,7 +189,10 @@ public final class Engine {
                 if (!edit.isUndoStep()) {
                     new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
                 }
-                new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleEntities(!edit.isUndoStep());
+                if (workingSet.hasEntityAccess()) {
+                    new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleEntities(!edit.isUndoStep());
+                    workingSet.getEntities().getVersioner().addVersions(edit.isUndoStep() ? 0 : 1);
+                }
                 return workingSet.commit();
             }
         } catch (OutOfMemoryError e) {

@@ -42,6 +42,7 @@ public sealed interface EntityEdit {
                         workingSet.getEntities().computePosition(entry).toBlockPosition(),
                         isIsolated);
                 workingSet.getEntities().setMotion(entry, entry.getState().motion());
+                workingSet.getEntities().getVersioner().excludeMutations();
                 workingSet.interceptChanges(origin);
             });
             edit.getResources().addResource(targetChunkId, false);
@@ -55,6 +56,7 @@ public sealed interface EntityEdit {
                 Motion motion = entry.getState().motion();
                 if (motion.equals(entity.motion())) {
                     entities.setMotion(entry, Motion.ofRest(entities.computePosition(entry)));
+                    entities.getVersioner().excludeMutations();
                 }
             });
         }
@@ -80,6 +82,7 @@ public sealed interface EntityEdit {
                         null,
                         workingSet.getEntities().computePosition(entry).toBlockPosition(),
                         isIsolated);
+                workingSet.getEntities().getVersioner().excludeMotion(entity.id());
                 type.rule()
                         .selectForm(isIsolated)
                         .stepEntity(

@@ -17,6 +17,7 @@ import dev.wildhearth.world.Mutation.SetEntity;
 import dev.wildhearth.world.Mutation.SetEntityData;
 import dev.wildhearth.world.Mutation.SetEntityDeparture;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.Location;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,12 +56,22 @@ final class EntityOperations {
     /** The entities that this run has moved to another chunk. */
     private final Map<Long, ResourceId> movedChunkIds = new HashMap<>();
 
+    /** The keys that this run has freed. No other entity gets one, so a key names one entity throughout a delta. */
+    private final Map<Location, Long> previousIdsByLocation = new HashMap<>();
+
+    private final EntityVersioner versioner;
+
     /** The moves and removals that have begun. A limit or a stack overflow can end one between two mutations. */
     private int unfinishedCount;
 
     EntityOperations(WorkingSet workingSet) {
         this.workingSet = workingSet;
         tick = workingSet.environment.getCurrentTick();
+        versioner = new EntityVersioner(workingSet);
+    }
+
+    EntityVersioner getVersioner() {
+        return versioner;
     }
 
     long getTick() {
@@ -80,7 +91,7 @@ final class EntityOperations {
         Chunk chunk = getChunk(position.getChunkId());
         QuotaLedger.requireQuota("chunkEntities", chunk.getEntities().size() + 1L, workingSet.quotas.chunkEntities());
         long entityId = workingSet.environment.allocateUniqueItemId();
-        addEntity(chunk, new EntityState(entityId, type, ownerId, tick, tick, Motion.ofRest(position)));
+        addEntity(chunk, new EntityState(entityId, type, ownerId, tick, tick, 0, Motion.ofRest(position)));
         return new EntityAccess(workingSet, entityId, chunk.getId());
     }
 
@@ -133,6 +144,8 @@ final class EntityOperations {
     List<ItemStack> removeEntity(Entry entry) {
         unfinishedCount++;
         Chunk chunk = entry.chunk();
+        previousIdsByLocation.put(
+                Location.ofBlock(chunk.getId(), entry.key()), entry.getState().id());
         List<ItemStack> contents = chunk.getContainer(entry.key()) == null
                 ? List.of()
                 : new ContainerAccess(workingSet, chunk, entry.key()).removeContainer();
@@ -224,7 +237,12 @@ final class EntityOperations {
             throw new RuleFaultException(
                     "entity exists twice: entityId=%d chunkId=%s".formatted(entity.id(), chunk.getId()));
         }
-        int key = chunk.getEntities().selectFreeKey(entity.id());
+        int key = chunk.getEntities()
+                .selectFreeKey(
+                        entity.id(),
+                        freeKey -> previousIdsByLocation.getOrDefault(
+                                        Location.ofBlock(chunk.getId(), freeKey), entity.id())
+                                != entity.id());
         workingSet.applyMutation(chunk, new SetEntity(key, Optional.of(entity)));
         return key;
     }

@@ -101,7 +101,7 @@ final class LocationReverter {
                         .allMatch(value -> value.hasNewValue(resource.computeInverse(value.newValue())));
     }
 
-    /** Returns false if restoring {@code change} would leave data or a container without its entity. */
+    /** Returns false if restoring {@code change} would leave data, a container or a motion without its entity. */
     private static boolean keepsEntityWhole(LocationChange change, Resource resource) {
         int key = change.location().blockIndex();
         if (!EntityTable.isEntityKey(key)) {
@@ -109,6 +109,9 @@ final class LocationReverter {
         }
         EntityTable entities = ((Chunk) resource).getEntities();
         boolean hasEntity = entities.get(key) != null;
+        if (change.location().isEntityMotion()) {
+            return hasEntity;
+        }
         boolean hasContainer = resource.getContainer(key) != null;
         var dataKeys = new HashSet<>(entities.listDataKeys(key, ""));
         for (ValueChange value : change.values()) {
@@ -153,6 +156,8 @@ final class LocationReverter {
                 restoreEntity(resource, set);
                 return;
             }
+            // A worker makes the crossing that the old motion requires, once the undo has ended.
+            case Mutation.SetEntityMotion _ -> entityCount++;
             case Mutation.SetContainer set -> {
                 ledger.settleRestoredContainer(resource, set);
                 containerCount++;
@@ -175,7 +180,7 @@ final class LocationReverter {
         workingSet.applyMutation(resource, oldValue);
     }
 
-    /** The entity may have made steps since {@code oldValue}, which it must not repeat. */
+    /** The entity may have made steps since {@code oldValue}, which it must not repeat. Its removal had a version. */
     private void restoreEntity(Resource chunk, Mutation.SetEntity oldValue) {
         long tick = workingSet.getEntities().getTick();
         workingSet.applyMutation(
@@ -183,7 +188,8 @@ final class LocationReverter {
                 new Mutation.SetEntity(
                         oldValue.entityKey(),
                         oldValue.entity()
-                                .map(entity -> entity.withLastStepTick(Math.max(tick, entity.lastStepTick())))));
+                                .map(entity -> entity.withLastStepTick(Math.max(tick, entity.lastStepTick()))
+                                        .withVersion(entity.version() + 1))));
         entityCount++;
     }
 
@@ -216,7 +222,7 @@ final class LocationReverter {
 
     private Resource getResource(LocationChange change) {
         ResourceId resourceId = change.location().resourceId();
-        return change.location().dataKey().isPresent()
+        return change.location().dataKey().isPresent() && !change.location().isEntityMotion()
                 ? workingSet.getResourceWithCustomData(resourceId)
                 : workingSet.getResource(resourceId, setsBlock(change));
     }

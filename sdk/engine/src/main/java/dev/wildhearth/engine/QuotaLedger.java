@@ -115,9 +115,6 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
 
     /** Updates the number of entities of each owner. A move to another chunk changes none, and so needs no owner's record. */
     void settleEntities(boolean enforcesQuota) {
-        if (!workingSet.hasEntityAccess()) {
-            return;
-        }
         var visitedLocations = new HashSet<Location>();
         var countChangesByOwner = new TreeMap<Long, Integer>();
         for (WorkingSet.UndoEntry entry : workingSet.getUndoLog()) {

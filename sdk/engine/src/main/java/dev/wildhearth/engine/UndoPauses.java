@@ -3,6 +3,7 @@ package dev.wildhearth.engine;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityMutations;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.undo.EditEffect;
@@ -101,7 +102,7 @@ record UndoPauses(WorkingSet workingSet) {
             WorkingSet.UndoEntry entry = undoLog.get(index);
             if (!(entry.inverse() instanceof Mutation.SetSlot
                     || entry.inverse() instanceof Mutation.SetBlockUpdate
-                    || UndoKeys.isEntityProgress(entry.inverse()))) {
+                    || EntityMutations.concernsEntity(entry.inverse()))) {
                 recordWrite(entry.resource(), entry.inverse());
             }
         }
@@ -142,7 +143,11 @@ record UndoPauses(WorkingSet workingSet) {
         }
     }
 
+    /** An entity's version shows its writes instead. */
     private boolean isRecorded(String bitmap, Location location, long runId) {
+        if (location.resourceId().isEntity()) {
+            return false;
+        }
         Resource resource = workingSet.getResource(location.resourceId(), false);
         int bitIndex = computeBitIndex(location);
         return hasPause(resource, runId)
@@ -154,7 +159,7 @@ record UndoPauses(WorkingSet workingSet) {
         return location.dataKey().isPresent() ? WRITTEN_KEY_HASHES : WRITTEN_BLOCKS;
     }
 
-    /** A collision of two keys, or of an entity with another or with a block, makes this command skip an edit, which a later command reverts. */
+    /** A collision of two keys makes this command skip an edit, which a later command reverts. */
     private static int computeBitIndex(Location location) {
         return location.dataKey().map(String::hashCode).orElse(location.blockIndex()) & 0xFFFF;
     }

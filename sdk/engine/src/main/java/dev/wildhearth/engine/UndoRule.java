@@ -4,6 +4,7 @@ import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditEffect;
+import dev.wildhearth.world.undo.EntityHint;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.PassResults;
 import dev.wildhearth.world.undo.Reversal;
@@ -11,7 +12,10 @@ import dev.wildhearth.world.undo.UndoOperation;
 import dev.wildhearth.world.undo.UndoStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Runs an {@link UndoStep} at most once, and records its result in the journal. */
 record UndoRule(UndoStep step) {
@@ -38,11 +42,18 @@ record UndoRule(UndoStep step) {
         var debitedPlayerIds = new TreeSet<Long>();
         var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
+        Map<Long, EntityHint> hintsById =
+                step.entityHints().stream().collect(Collectors.toMap(EntityHint::entityId, hint -> hint));
         for (EditEffect plannedEffect : step.effects()) {
             EditEffect effect = pauses.addRecordedWrites(results.updateEffect(plannedEffect), step.runId());
-            var reverter = new EditReverter(workingSet, effect);
-            Reversal reversal = reverter.revertEdit(this::isConfirmed).orElse(null);
-            debitedPlayerIds.addAll(reverter.getDebitedPlayerIds());
+            Reversal reversal = new EntityResolver(workingSet, hintsById)
+                    .revertEffect(effect, storedEffect -> {
+                        var reverter = new EditReverter(workingSet, storedEffect);
+                        Optional<Reversal> result = reverter.revertEdit(this::isConfirmed);
+                        debitedPlayerIds.addAll(reverter.getDebitedPlayerIds());
+                        return result;
+                    })
+                    .orElse(null);
             if (reversal == null) {
                 break;
             }

@@ -136,7 +136,7 @@ final class WorkingSet {
         return entities;
     }
 
-    /** Returns false only if the run has added no entity to a chunk, and removed none. */
+    /** Returns false only if the run has changed no entity. */
     boolean hasEntityAccess() {
         return entities != null;
     }

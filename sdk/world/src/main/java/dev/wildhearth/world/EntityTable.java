@@ -7,6 +7,7 @@ import dev.wildhearth.world.Mutation.SetEntityData;
 import dev.wildhearth.world.Mutation.SetEntityDeparture;
 import dev.wildhearth.world.Mutation.SetEntityMotion;
 import dev.wildhearth.world.Mutation.SetEntityStepTick;
+import dev.wildhearth.world.Mutation.SetEntityVersion;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
@@ -15,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ public final class EntityTable {
     static final EntityTable EMPTY = new EntityTable();
 
     /** Keys follow the block indexes, and their encoding has three bytes. */
-    private static final int FIRST_KEY = 1 << 16;
+    public static final int FIRST_KEY = 1 << 16;
 
     private static final int KEY_COUNT = (1 << 21) - FIRST_KEY;
 
@@ -82,10 +84,10 @@ public final class EntityTable {
         return NO_KEY;
     }
 
-    /** Returns an unused key. It follows from the id, so an entity seldom gets the key of a removed one. */
-    public int selectFreeKey(long entityId) {
+    /** Returns an unused key that fails {@code isReserved}. It follows from the id, so {@link #findKey} seldom searches. */
+    public int selectFreeKey(long entityId, IntPredicate isReserved) {
         int key = computePreferredKey(entityId);
-        while (get(key) != null) {
+        while (get(key) != null || isReserved.test(key)) {
             key = FIRST_KEY + (key - FIRST_KEY + 1) % KEY_COUNT;
         }
         return key;
@@ -148,6 +150,8 @@ public final class EntityTable {
                 computeGrowth(entitiesByKey.put(key, entity.orElse(null)), entity, ENTITY_BYTES);
             case SetEntityMotion(int key, Motion motion) -> updateEntity(key, entity -> entity.withMotion(motion));
             case SetEntityStepTick(int key, long tick) -> updateEntity(key, entity -> entity.withLastStepTick(tick));
+            case SetEntityVersion(int key, long entityId, long version) ->
+                updateEntity(key, entity -> entity.id() == entityId ? entity.withVersion(version) : entity);
             case SetEntityData set ->
                 data.applyChange(new Mutation.SetBlockData(set.entityKey(), set.key(), set.value()));
             case SetEntityDeparture(long entityId, Optional<Departure> departure) ->
@@ -169,6 +173,12 @@ public final class EntityTable {
             case SetEntityStepTick set ->
                 new SetEntityStepTick(
                         set.entityKey(), requireNonNull(get(set.entityKey())).lastStepTick());
+            case SetEntityVersion set -> {
+                EntityState entity = get(set.entityKey());
+                yield entity == null || entity.id() != set.entityId()
+                        ? set
+                        : new SetEntityVersion(set.entityKey(), entity.id(), entity.version());
+            }
             case SetEntityData set ->
                 new SetEntityData(set.entityKey(), set.key(), getValue(set.entityKey(), set.key()));
             case SetEntityDeparture set ->
@@ -176,7 +186,7 @@ public final class EntityTable {
         };
     }
 
-    /** A copy that lacks the entity is damaged. It must not fail in the middle of a delta, and a comparison finds it. */
+    /** Ignores an absent entity. A damaged copy must not fail in the middle of a delta, and a comparison finds it. */
     private int updateEntity(int key, UnaryOperator<EntityState> update) {
         EntityState entity = get(key);
         if (entity != null) {

@@ -111,4 +111,12 @@ public sealed interface Mutation {
     /** Records or forgets where an entity has gone, so that a client's outdated chunk still leads to it. */
     @Tag(34)
     record SetEntityDeparture(long entityId, Optional<EntityTable.Departure> departure) implements OfEntity {}
+
+    /**
+     * Names an entity that the edit has changed, in each chunk that stored it during the edit, and so orders its changes
+     * across chunks. A mere crossing or stop has none, nor has a step that only sets its entity's motion. An undo step
+     * repeats the version, and any other edit raises it by 1.
+     */
+    @Tag(35)
+    record SetEntityVersion(int entityKey, long entityId, long version) implements OfEntity {}
 }

@@ -40,6 +40,8 @@ public final class OldValues {
                         writeDifference(buffer, ((SetCustomData) mutation).value(), inverse.value());
                     case Mutation.SetEntityStepTick inverse ->
                         buffer.writeLong(((Mutation.SetEntityStepTick) mutation).tick() - inverse.tick());
+                    case Mutation.SetEntityVersion inverse ->
+                        buffer.writeLong(((Mutation.SetEntityVersion) mutation).version() - inverse.version());
                     case Reversible inverse -> MUTATION_CODEC.write(buffer, inverse);
                 }
             }
@@ -60,6 +62,9 @@ public final class OldValues {
                         case SetCustomData set -> new SetCustomData(set.key(), readDifference(reader, set.value()));
                         case Mutation.SetEntityStepTick set ->
                             new Mutation.SetEntityStepTick(set.entityKey(), set.tick() - reader.readLong());
+                        case Mutation.SetEntityVersion set ->
+                            new Mutation.SetEntityVersion(
+                                    set.entityKey(), set.entityId(), set.version() - reader.readLong());
                         default -> (Reversible) MUTATION_CODEC.read(reader);
                     });
         }

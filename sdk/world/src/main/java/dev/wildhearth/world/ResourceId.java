@@ -9,6 +9,8 @@ import java.security.NoSuchAlgorithmException;
  * A chunk, a named record or a player record: the unit of leasing, fencing and versioning. The lowest bit of {@code
  * value} is set for a player. Otherwise bit 62 is set for a named record. The other bits hold the player id, the hash of
  * the name or the chunk's Morton code.
+ *
+ * <p>A negative value names an entity. That is no stored resource, but audit queries and undos treat it as one.
  */
 public record ResourceId(long value) implements Comparable<ResourceId> {
     public static final long MAX_PLAYER_ID = Long.MAX_VALUE >> 1;
@@ -18,7 +20,8 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
 
     private static final long PLAYER_BIT = 1;
     private static final long RECORD_BIT = 1L << 62;
-    private static final long KIND_BITS = PLAYER_BIT | RECORD_BIT;
+    private static final long ENTITY_BIT = Long.MIN_VALUE;
+    private static final long KIND_BITS = PLAYER_BIT | RECORD_BIT | ENTITY_BIT;
     private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
     private static final long Z_BITS = X_BITS << 1;
 
@@ -34,6 +37,13 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
             throw new IllegalArgumentException("playerId must be from 1 to 2^62-1: playerId=" + playerId);
         }
         return new ResourceId((playerId << 1) | 1);
+    }
+
+    public static ResourceId ofEntity(long entityId) {
+        if (entityId < 1) {
+            throw new IllegalArgumentException("entityId must be positive: entityId=" + entityId);
+        }
+        return new ResourceId(ENTITY_BIT | entityId);
     }
 
     /** Returns the id of a named record, from 61 bits of the name's SHA-256. This is part of the storage format. */
@@ -75,11 +85,19 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
     }
 
     public boolean isPlayer() {
-        return (value & PLAYER_BIT) != 0;
+        return (value & (PLAYER_BIT | ENTITY_BIT)) == PLAYER_BIT;
     }
 
     public boolean isNamedRecord() {
         return (value & KIND_BITS) == RECORD_BIT;
+    }
+
+    public boolean isEntity() {
+        return (value & ENTITY_BIT) != 0;
+    }
+
+    public long getEntityId() {
+        return value & ~ENTITY_BIT;
     }
 
     public int getChunkX() {
@@ -102,6 +120,9 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
 
     @Override
     public String toString() {
+        if (isEntity()) {
+            return "entity(" + getEntityId() + ")";
+        }
         if (isNamedRecord()) {
             return "record(" + Long.toHexString(value) + ")";
         }

@@ -21,10 +21,10 @@ class EntityTableTest {
     private static final EntityPosition POSITION = EntityPosition.ofBlocks(80_003.5, 70, 80_004.5);
     private static final Motion WALK =
             new Motion(POSITION, TICK, List.of()).withSegmentAtSpeed(POSITION.addBlocks(-6, 0, 5), 2);
-    private static final EntityState CART = new EntityState(1L << 30, 7, 42, TICK, TICK, Motion.ofRest(POSITION));
+    private static final EntityState CART = new EntityState(1L << 30, 7, 42, TICK, TICK, 1, Motion.ofRest(POSITION));
 
     private final Chunk chunk = (Chunk) Resource.createInitial(CHUNK_ID);
-    private final int key = chunk.getEntities().selectFreeKey(CART.id());
+    private final int key = chunk.getEntities().selectFreeKey(CART.id(), _ -> false);
     private final List<Mutation.Reversible> mutations = List.of(
             new Mutation.SetEntity(key, Optional.of(CART)),
             new Mutation.SetEntityData(key, "client/name", new byte[] {1, 2}),
@@ -91,8 +91,8 @@ class EntityTableTest {
 
     @Test
     void findsAnEntityWhosePreferredKeyWasTaken() {
-        chunk.apply(new Mutation.SetEntity(key, Optional.of(new EntityState(5, 1, 0, 0, 0, WALK))));
-        int otherKey = chunk.getEntities().selectFreeKey(CART.id());
+        chunk.apply(new Mutation.SetEntity(key, Optional.of(new EntityState(5, 1, 0, 0, 0, 1, WALK))));
+        int otherKey = chunk.getEntities().selectFreeKey(CART.id(), _ -> false);
         chunk.apply(new Mutation.SetEntity(otherKey, Optional.of(CART)));
         chunk.apply(new Mutation.SetEntity(key, Optional.empty()));
         assertThat(chunk.getEntities().findKey(CART.id())).isEqualTo(otherKey).isNotEqualTo(key);

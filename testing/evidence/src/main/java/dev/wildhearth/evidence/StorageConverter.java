@@ -194,6 +194,7 @@ final class StorageConverter {
                 case Mutation.SetEntityStepTick(int key, long tick) -> writes.add(new Write.EntityStepWrite(key, tick));
                 case Mutation.SetBlockUpdate _,
                         Mutation.SetEntityDeparture _,
+                        Mutation.SetEntityVersion _,
                         Mutation.RecordInstallation _,
                         Mutation.SetConnection _,
                         Mutation.SetPosition _,

@@ -29,6 +29,13 @@ public final class Arguments {
         }
     }
 
+    public static final class EntityId implements ITypeConverter<ResourceId> {
+        @Override
+        public ResourceId convert(String text) {
+            return ResourceId.ofEntity(Long.parseLong(text));
+        }
+    }
+
     /** The name of a record. */
     static final class RecordId implements ITypeConverter<ResourceId> {
         static final String PREFIX = "record:";

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Searches the audit trail of a running cluster. */
-@Command(name = "audit", description = "Lists who changed what, by player, area, rule and time.")
+@Command(name = "audit", description = "Lists who changed what, by player, entity, area, rule and time.")
 public final class AuditCommand implements Callable<Integer> {
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
@@ -33,6 +34,13 @@ public final class AuditCommand implements Callable<Integer> {
             description =
                     "Selects the edits of this player and their machines, and all changes to the player's record.")
     private @Nullable ResourceId player;
+
+    @Option(
+            names = "--entity",
+            paramLabel = "ID",
+            converter = Arguments.EntityId.class,
+            description = "Selects the changes and crossings of this entity, in any chunk.")
+    private @Nullable ResourceId entity;
 
     @Option(
             names = "--area",
@@ -84,7 +92,10 @@ public final class AuditCommand implements Callable<Integer> {
             AdminSession session = AdminSession.open(cluster);
             AuditQuery query = AuditQuery.ALL
                     .withTimeRange(startTime.toEpochMilli(), endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli())
-                    .withFilter(DeltaFilter.ALL.withRules(ruleIds).withRectangle(area))
+                    .withFilter(DeltaFilter.ALL
+                            .withRules(ruleIds)
+                            .withRectangle(area)
+                            .withResources(Stream.ofNullable(entity).toList()))
                     .withPlayer(player == null ? 0 : player.getPlayerId());
             var progress = new ThrottledPrinter(directoryOption.getErrorOutput());
             printResult(

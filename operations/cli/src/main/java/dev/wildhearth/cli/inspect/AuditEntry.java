@@ -124,6 +124,10 @@ public record AuditEntry(
                         .put("value", set.value());
             case Mutation.SetEntityStepTick set ->
                 createChange("entity_step", id, set.entityKey()).put("tick", set.tick());
+            case Mutation.SetEntityVersion set ->
+                createChange("entity_version", id, set.entityKey())
+                        .put("entity_id", set.entityId())
+                        .put("version", set.version());
             case Mutation.SetEntityDeparture set ->
                 createChange("entity_departure")
                         .put("entity_id", set.entityId())

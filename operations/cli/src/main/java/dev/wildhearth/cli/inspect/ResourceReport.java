@@ -107,7 +107,7 @@ record ResourceReport(
             return "container(" + blockIndex + ")";
         }
         if (EntityTable.isEntityKey(blockIndex)) {
-            return "entity(" + blockIndex + ")";
+            return "entity_key(" + blockIndex + ")";
         }
         return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
     }

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.EntityMutations;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The conditions of an {@link AuditQuery} on a single delta. An empty condition matches everything.
  *
  * @param playerIds matches the edits of these players and of their machines, and all changes to their records
- * @param resourceIds ascending values of {@link ResourceId}
+ * @param resourceIds ascending values of {@link ResourceId}. An entity matches its crossings, and the deltas that set its
+ *     version.
  */
 public record DeltaFilter(
         List<Long> playerIds, List<Integer> ruleIds, Optional<ChunkRectangle> rectangle, long[] resourceIds) {
@@ -44,12 +46,12 @@ public record DeltaFilter(
 
     /** Returns whether a change to a chunk can match. */
     public boolean includesChunks() {
-        return resourceIds.length == 0 || streamResourceIds().anyMatch(ResourceId::isChunk);
+        return resourceIds.length == 0 || hasEntities() || streamResourceIds().anyMatch(ResourceId::isChunk);
     }
 
     /** Returns the partitions that can have a match. */
     public int[] selectPartitions(WorldSettings world) {
-        IntStream partitions = resourceIds.length > 0
+        IntStream partitions = resourceIds.length > 0 && !hasEntities()
                 ? streamResourceIds().mapToInt(world::getPartition)
                 : rectangle
                         .map(area -> streamPartitions(world, area))
@@ -66,7 +68,24 @@ public record DeltaFilter(
         return (playerIds.isEmpty() || matchesPlayer(delta))
                 && (ruleIds.isEmpty() || ruleIds.contains(delta.cause().ruleId()))
                 && (rectangle.isEmpty() || rectangle.get().contains(resourceId))
-                && (resourceIds.length == 0 || Arrays.binarySearch(resourceIds, resourceId.value()) >= 0);
+                && (resourceIds.length == 0 || contains(resourceId) || matchesEntity(delta));
+    }
+
+    private boolean contains(ResourceId resourceId) {
+        return Arrays.binarySearch(resourceIds, resourceId.value()) >= 0;
+    }
+
+    /** The negative values of entities are first. */
+    private boolean hasEntities() {
+        return resourceIds.length > 0 && new ResourceId(resourceIds[0]).isEntity();
+    }
+
+    private boolean matchesEntity(ResourceDelta delta) {
+        return hasEntities()
+                && delta.mutations().stream()
+                        .mapToLong(EntityMutations::findEntityId)
+                        .anyMatch(entityId ->
+                                entityId > EntityMutations.NO_ID && contains(ResourceId.ofEntity(entityId)));
     }
 
     private boolean matchesPlayer(ResourceDelta delta) {

@@ -10,7 +10,7 @@ import dev.wildhearth.world.EntityState;
  * @param movedItemCount items that returned to the container that an edit took them from
  * @param recreatedItemCount items that an edit had consumed
  * @param removedItemCount items that an edit had produced
- * @param entityCount entities that were added to a chunk or removed from one, so a crossing counts twice
+ * @param entityCount entities that were restored, removed or given their old motion
  */
 public record ChangeCounts(
         long blockCount,

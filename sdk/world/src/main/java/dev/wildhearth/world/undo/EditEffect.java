@@ -45,7 +45,7 @@ public record EditEffect(
         /** Compares by content, which {@code equals} does not for the arrays in a mutation. */
         public boolean hasNewValue(Mutation.Reversible value) {
             if (newValue instanceof Mutation.SetEntity expected && value instanceof Mutation.SetEntity actual) {
-                // The rest of an entity is constant, or is its progress.
+                // The rest of an entity is constant, or changes as it moves and steps.
                 return expected.entity()
                         .map(EntityState::id)
                         .equals(actual.entity().map(EntityState::id));
@@ -180,6 +180,16 @@ public record EditEffect(
         return Stream.concat(
                         locations.stream().map(change -> change.location().resourceId()),
                         items.stream().map(change -> change.holding().resourceId()))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the entities that the edit changed or that its claims take from, without repetitions. */
+    public List<ResourceId> listEntityIds() {
+        return Stream.concat(
+                        listResourceIds().stream(),
+                        listClaims().stream().map(claim -> claim.source().resourceId()))
+                .filter(ResourceId::isEntity)
                 .distinct()
                 .toList();
     }

@@ -8,8 +8,16 @@ import dev.wildhearth.world.ResourceId;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What is restored as a whole: a block with its container, machine and data, an entity with its container and data, an inventory's size, or a custom data entry. */
+/**
+ * What is restored as a whole: a block with its container, machine and data, an entity with its container and data, an
+ * entity's motion, an inventory's size, or a custom data entry. An undo names an entity by {@link ResourceId#ofEntity} and
+ * {@link #ENTITY_KEY}, whichever chunk stores it.
+ */
 public record Location(ResourceId resourceId, int blockIndex, Optional<String> dataKey) {
+    public static final int ENTITY_KEY = EntityTable.FIRST_KEY;
+
+    private static final Optional<String> MOTION_KEY = Optional.of("motion");
+
     public static Location ofBlock(ResourceId resourceId, int blockIndex) {
         return new Location(resourceId, blockIndex, Optional.empty());
     }
@@ -24,7 +32,8 @@ public record Location(ResourceId resourceId, int blockIndex, Optional<String> d
             case Mutation.SetBlockUpdate set -> ofBlock(resourceId, set.blockIndex());
             case Mutation.SetEntity set -> ofBlock(resourceId, set.entityKey());
             case Mutation.SetEntityData set -> ofBlock(resourceId, set.entityKey());
-            case Mutation.SetEntityMotion set -> ofBlock(resourceId, set.entityKey());
+            case Mutation.SetEntityMotion set -> new Location(resourceId, set.entityKey(), MOTION_KEY);
+            case Mutation.SetEntityVersion set -> ofBlock(resourceId, set.entityKey());
             case Mutation.SetEntityStepTick set -> ofBlock(resourceId, set.entityKey());
             case Mutation.SetEntityDeparture set ->
                 new Location(resourceId, 0, Optional.of("wildhearth/departure/" + set.entityId()));
@@ -33,6 +42,10 @@ public record Location(ResourceId resourceId, int blockIndex, Optional<String> d
                 ofBlock(resourceId, Integer.parseInt(set.key().substring(UndoKeys.MACHINE_CHARGE_PREFIX.length())));
             case Mutation.SetCustomData set -> new Location(resourceId, 0, Optional.of(set.key()));
         };
+    }
+
+    public boolean isEntityMotion() {
+        return EntityTable.isEntityKey(blockIndex) && dataKey.isPresent();
     }
 
     /** Returns this location and, in a named record, that of the name. A write of the name replaces the whole record. */
@@ -44,10 +57,13 @@ public record Location(ResourceId resourceId, int blockIndex, Optional<String> d
 
     @Override
     public String toString() {
+        if (isEntityMotion()) {
+            return resourceId + " motion";
+        }
         if (dataKey.isPresent()) {
             return resourceId + " key=" + dataKey.get();
         }
-        if (EntityTable.isEntityKey(blockIndex)) {
+        if (resourceId.isChunk() && EntityTable.isEntityKey(blockIndex)) {
             return resourceId + " entity_key=" + blockIndex;
         }
         return resourceId.isChunk()

@@ -29,13 +29,6 @@ public final class UndoKeys {
         };
     }
 
-    /** Returns whether {@code mutation} only drives or finds an entity. Like a player's position, no undo restores it. */
-    public static boolean isEntityProgress(Mutation mutation) {
-        return mutation instanceof Mutation.SetEntityMotion
-                || mutation instanceof Mutation.SetEntityStepTick
-                || mutation instanceof Mutation.SetEntityDeparture;
-    }
-
     public static boolean isMachineStop(Mutation mutation) {
         return mutation instanceof Mutation.SetBlockData set && set.key().startsWith(MACHINE_STOP_PREFIX);
     }

@@ -1,5 +1,7 @@
 package dev.wildhearth.world.undo;
 
+import dev.wildhearth.codec.Since;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
  * @param abortsOperation whether all pauses end
  * @param confirmedPlayerIds if present, the step stops before an edit whose reversal would take items from a player who is
  *     not among these
+ * @param entityHints where to find the entities that {@code effects} and their claims name
  */
 public record UndoStep(
         long runId,
@@ -25,14 +28,15 @@ public record UndoStep(
         List<ResourceId> resumedIds,
         PauseScope pauseScope,
         boolean abortsOperation,
-        Optional<List<Long>> confirmedPlayerIds) {
+        Optional<List<Long>> confirmedPlayerIds,
+        @Since(EntityState.CLUSTER_VERSION) List<EntityHint> entityHints) {
     public UndoStep(
             long runId,
             long stepNumber,
             List<EditEffect> effects,
             List<ResourceId> pausedIds,
             List<ResourceId> resumedIds) {
-        this(runId, stepNumber, effects, pausedIds, resumedIds, PauseScope.NONE, false, Optional.empty());
+        this(runId, stepNumber, effects, pausedIds, resumedIds, PauseScope.NONE, false, Optional.empty(), List.of());
     }
 
     /** Returns the chunk whose worker should run the step. */
@@ -40,9 +44,14 @@ public record UndoStep(
         return streamResourceIds().filter(ResourceId::isChunk).findFirst().orElse(ResourceId.ofChunk(0, 0));
     }
 
-    /** The result may have repetitions, and omits the sources of claims. */
+    /** Returns stored resources. The result may have repetitions, and can omit the sources of claims. */
     public Stream<ResourceId> streamResourceIds() {
-        return Stream.concat(effects.stream().map(EditEffect::listResourceIds), Stream.of(pausedIds, resumedIds))
-                .flatMap(List::stream);
+        List<ResourceId> hintedChunkIds =
+                entityHints.stream().map(EntityHint::chunkId).toList();
+        return Stream.concat(
+                        effects.stream().map(EditEffect::listResourceIds),
+                        Stream.of(hintedChunkIds, pausedIds, resumedIds))
+                .flatMap(List::stream)
+                .filter(resourceId -> !resourceId.isEntity());
     }
 }

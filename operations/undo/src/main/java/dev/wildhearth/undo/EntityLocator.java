@@ -1,0 +1,154 @@
+package dev.wildhearth.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Container;
+import dev.wildhearth.world.EntityMutations;
+import dev.wildhearth.world.EntityTable;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.EditId;
+import dev.wildhearth.world.undo.EntityHint;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Finds the chunks of entities in the audit trail. It reads each range of an entity's history once. */
+final class EntityLocator {
+    /** Bounds the crossings that one read follows. */
+    private static final int MAX_DEPARTURE_COUNT = 16;
+
+    /** What a delta left of an entity in its chunk. In one batch, the highest shows where the entity is. */
+    private enum Presence {
+        DEPARTED,
+        REMOVED,
+        PRESENT
+    }
+
+    private static final class Trail {
+        /** The chunks that name the entity at {@link #lastPosition}. */
+        final Map<ResourceId, Presence> presences = new TreeMap<>();
+
+        long lastPosition;
+        long readPosition;
+
+        Trail(long readPosition) {
+            this.readPosition = readPosition;
+        }
+
+        Optional<Map.Entry<ResourceId, Presence>> findLastChunk() {
+            return presences.entrySet().stream().max(Map.Entry.comparingByValue());
+        }
+    }
+
+    private final Map<ResourceId, Trail> trails = new HashMap<>();
+    private final long startPosition;
+
+    /** Each entity that is asked for must have a change at {@code startPosition} or later. */
+    EntityLocator(long startPosition) {
+        this.startPosition = startPosition;
+    }
+
+    /** Reads the history of {@code entityIds} up to the end of {@code history}. */
+    void locateEntities(History history, Collection<ResourceId> entityIds) {
+        entityIds.forEach(entityId -> trails.computeIfAbsent(entityId, _ -> new Trail(startPosition - 1)));
+        entityIds.stream()
+                .collect(Collectors.groupingBy(
+                        entityId -> getTrail(entityId).readPosition, TreeMap::new, Collectors.toSet()))
+                .headMap(history.endPosition())
+                .forEach((readPosition, ids) -> {
+                    AuditQuery query = AuditQuery.ofPositions(readPosition, history.endPosition())
+                            .withFilter(DeltaFilter.ALL.withResources(ids));
+                    history.scanRange(
+                            query,
+                            UndoProgress.Phase.TRACING,
+                            (editId, delta) -> delta.mutations().stream()
+                                    .map(EntityMutations::findEntityId)
+                                    .filter(entityId -> entityId != EntityMutations.NO_ID)
+                                    .distinct()
+                                    .map(ResourceId::ofEntity)
+                                    .filter(ids::contains)
+                                    .forEach(entityId -> addDelta(entityId, editId, delta)));
+                    ids.forEach(entityId -> getTrail(entityId).readPosition = history.endPosition());
+                });
+    }
+
+    /** Requires {@link #locateEntities}. Returns nothing if retention has deleted the entity's history. */
+    Optional<EntityHint> createHint(ResourceId entityId, long readVersion) {
+        return getTrail(entityId)
+                .findLastChunk()
+                .map(last -> new EntityHint(
+                        entityId.getEntityId(), last.getKey(), last.getValue() == Presence.REMOVED, readVersion));
+    }
+
+    /** Returns the present containers of those of {@code entityIds} that exist and have one. */
+    Map<ResourceId, Container> readContainers(History history, UndoTarget target, Collection<ResourceId> entityIds) {
+        locateEntities(history, entityIds);
+        var containers = new HashMap<ResourceId, Container>();
+        var chunkIds = new HashMap<ResourceId, ResourceId>();
+        entityIds.forEach(entityId ->
+                getTrail(entityId).findLastChunk().ifPresent(last -> chunkIds.put(entityId, last.getKey())));
+        for (int count = 0; count <= MAX_DEPARTURE_COUNT && !chunkIds.isEmpty(); count++) {
+            Map<ResourceId, List<ResourceId>> idsByChunk =
+                    chunkIds.keySet().stream().collect(Collectors.groupingBy(chunkIds::get));
+            chunkIds.clear();
+            target.readResources(new TreeSet<>(idsByChunk.keySet()), resource -> {
+                EntityTable entities = ((Chunk) resource).getEntities();
+                for (ResourceId entityId : idsByChunk.getOrDefault(resource.getId(), List.of())) {
+                    int key = entities.findKey(entityId.getEntityId());
+                    EntityTable.Departure departure = entities.findDeparture(entityId.getEntityId());
+                    if (key != EntityTable.NO_KEY) {
+                        containers.compute(entityId, (_, _) -> resource.getContainer(key));
+                    } else if (departure != null) {
+                        chunkIds.put(entityId, departure.targetChunkId());
+                    }
+                }
+            });
+        }
+        return containers;
+    }
+
+    private Trail getTrail(ResourceId entityId) {
+        return requireNonNull(trails.get(entityId));
+    }
+
+    /** Partitions arrive in any order, but the deltas of one chunk arrive in theirs. */
+    private void addDelta(ResourceId entityId, EditId editId, ResourceDelta delta) {
+        Trail trail = getTrail(entityId);
+        if (editId.position() > trail.lastPosition) {
+            trail.lastPosition = editId.position();
+            trail.presences.clear();
+        }
+        if (editId.position() == trail.lastPosition) {
+            trail.presences.put(delta.resourceId(), computePresence(entityId.getEntityId(), delta));
+        }
+    }
+
+    /** {@code delta} names the entity. */
+    private static Presence computePresence(long entityId, ResourceDelta delta) {
+        Set<Integer> keys = delta.mutations().stream()
+                .filter(mutation -> EntityMutations.findEntityId(mutation) == entityId)
+                .map(EntityMutations::findEntityKey)
+                .collect(Collectors.toSet());
+        for (Mutation mutation : delta.mutations().reversed()) {
+            boolean namesEntity = EntityMutations.findEntityId(mutation) == entityId;
+            if (namesEntity && mutation instanceof Mutation.SetEntityDeparture) {
+                return Presence.DEPARTED;
+            }
+            if (mutation instanceof Mutation.SetEntity set && keys.contains(set.entityKey())) {
+                return namesEntity ? Presence.PRESENT : Presence.REMOVED;
+            }
+        }
+        return Presence.PRESENT;
+    }
+}
