@@ -1,4 +1,4 @@
-import type { EntityMotion, EntityUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
+import type { EntityContainerUpdate, EntityMotion, Items, EntityUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
 import { CHUNK_SIDE } from "./terrain.js";
 import type { Position } from "./world-view.js";
 
@@ -22,6 +22,14 @@ export interface Entity {
   chunkZ: number;
 }
 
+export interface EntityContainer {
+  /** One for each slot, which is undefined if it is empty. */
+  slots: readonly (Items | undefined)[];
+  stackLimit: number;
+  /** Empty if the container is open. Otherwise it has no slots. */
+  closeReason: string;
+}
+
 /** Returns the position at a whole `tick`, in units of 1/256 block. It equals the one that rules compute. */
 export function computeMotionPosition(motion: EntityMotion, tick: number): Position {
   let { startX: x, startY: y, startZ: z } = motion;
@@ -40,11 +48,17 @@ export function computeMotionPosition(motion: EntityMotion, tick: number): Posit
   return { x, y, z };
 }
 
+function listChunkKeys(coordinates: number[]): string[] {
+  return Array.from({ length: coordinates.length / 2 }, (_, index) => coordinates.slice(2 * index, 2 * index + 2).join());
+}
+
 /** The entities near the player. */
 export class EntityView {
   private readonly entitiesById = new Map<bigint, Entity>();
   /** The entities of earlier connections that this one has yet to confirm. They stay, so that a reconnection hides none. */
   private readonly unconfirmedIds = new Set<bigint>();
+  private readonly currentChunkKeys = new Set<string>();
+  private readonly containersById = new Map<bigint, EntityContainer>();
   /** The world time less the monotonic time. */
   private offsetMillis?: number;
 
@@ -52,6 +66,16 @@ export class EntityView {
 
   get entities(): ReadonlyMap<bigint, Entity> {
     return this.entitiesById;
+  }
+
+  /** The gateway's latest answers to `openEntityContainer`, for the entities that it shows. */
+  get containers(): ReadonlyMap<bigint, EntityContainer> {
+    return this.containersById;
+  }
+
+  /** Returns whether a chunk's entities and their containers are current. If not, they may lack an edit that other parts show. */
+  isCurrent(chunkX: number, chunkZ: number): boolean {
+    return this.currentChunkKeys.has([chunkX, chunkZ].join());
   }
 
   /** Returns the world's present tick with its fraction, or 0 before the first entity. It lags by the link's delay. */
@@ -78,15 +102,31 @@ export class EntityView {
   }
 
   applyFrame({ welcome, entityUpdates }: ServerFrame): void {
-    if (welcome) for (const id of this.entitiesById.keys()) this.unconfirmedIds.add(id);
+    if (welcome) {
+      for (const id of this.entitiesById.keys()) this.unconfirmedIds.add(id);
+      this.currentChunkKeys.clear();
+      this.containersById.clear();
+    }
     if (!entityUpdates) return;
     if (entityUpdates.worldTimeMillis) this.adjustClock(Number(entityUpdates.worldTimeMillis));
     for (const update of entityUpdates.updates) this.applyUpdate(update);
     for (const id of entityUpdates.removedEntityIds) this.entitiesById.delete(id);
+    for (const key of listChunkKeys(entityUpdates.currentChunks)) this.currentChunkKeys.add(key);
+    for (const key of listChunkKeys(entityUpdates.staleChunks)) this.currentChunkKeys.delete(key);
+    for (const update of entityUpdates.containers) this.applyContainerUpdate(update);
+    for (const id of this.containersById.keys()) if (!this.entitiesById.has(id)) this.containersById.delete(id);
     if (entityUpdates.isComplete) {
       for (const id of this.unconfirmedIds) this.entitiesById.delete(id);
       this.unconfirmedIds.clear();
     }
+  }
+
+  private applyContainerUpdate(update: EntityContainerUpdate): void {
+    const { entityId, closeReason } = update;
+    const previous = update.isSnapshot || closeReason ? undefined : this.containersById.get(entityId);
+    const slots = Array.from({ length: previous?.slots.length ?? update.slotCount }, (_, index) => previous?.slots[index]);
+    for (const { index, items } of update.slots) slots[index] = items;
+    this.containersById.set(entityId, { slots, stackLimit: previous?.stackLimit ?? update.stackLimit, closeReason });
   }
 
   private adjustClock(worldMillis: number): void {

@@ -71,6 +71,7 @@ const TICK_MILLIS = 1000;
 const PACING_INTERVAL_MILLIS = 20;
 const MAX_CONTAINERS_PER_FRAME = 32;
 const MAX_POSE_STATE_BYTES = 32;
+const MAX_ENTITY_CONTAINERS = 8;
 const MAX_SILENT_TICKS = 5;
 /** After this silence, a client whose edits await their replies tries to reach another gateway. */
 const MAX_BUSY_SILENT_TICKS = 2;
@@ -122,6 +123,8 @@ export class PlayerClient {
   private pacingTimer?: ReturnType<typeof setTimeout>;
   private pose?: { yaw: number; pitch: number; state: Uint8Array };
   private isPoseSent = false;
+  private readonly containerEntityIds = new Set<bigint>();
+  private areEntityContainersSent = true;
   private unsentCloses: Position[] = [];
   private readonly tickTimer: ReturnType<typeof setInterval>;
   private reconnectTimer?: ReturnType<typeof setTimeout>;
@@ -234,6 +237,24 @@ export class PlayerClient {
     this.view.removeContainer(position);
     this.unsentOpens = this.unsentOpens.filter((other) => !isSamePosition(other, position));
     if (this.view.isInsideWorld(position)) this.unsentCloses.push(copyPosition(position));
+    this.sendRequests();
+  }
+
+  /** Subscribes to an entity's container, across crossings and reconnections. See `entityView.containers`. */
+  openEntityContainer(entityId: bigint): void {
+    if (!this.options.showsEntities) throw new Error(`showsEntities is not set: entityId=${String(entityId)}`);
+    if (this.containerEntityIds.has(entityId)) return;
+    if (this.containerEntityIds.size === MAX_ENTITY_CONTAINERS)
+      throw new RangeError(`too many containers of entities are open: limit=${MAX_ENTITY_CONTAINERS}`);
+    if (entityId !== BigInt.asUintN(64, entityId))
+      throw new RangeError(`entityId is out of range: entityId=${String(entityId)}`);
+    this.containerEntityIds.add(entityId);
+    this.areEntityContainersSent = false;
+    this.sendRequests();
+  }
+
+  closeEntityContainer(entityId: bigint): void {
+    if (this.containerEntityIds.delete(entityId)) this.areEntityContainersSent = false;
     this.sendRequests();
   }
 
@@ -451,6 +472,7 @@ export class PlayerClient {
     this.destinationIndex = -1;
     this.nearbyPlayers.clear();
     this.isPoseSent = false;
+    this.areEntityContainersSent = this.containerEntityIds.size === 0;
     this.unsentCloses = [];
     this.view.setWorldSide(welcome.worldSideChunks);
     this.currentPosition &&= this.view.clampPosition(this.currentPosition);
@@ -549,6 +571,8 @@ export class PlayerClient {
     this.sendQueries();
     if (this.pose && !this.isPoseSent) this.sendFrame({ pose: this.pose });
     this.isPoseSent = true;
+    if (!this.areEntityContainersSent) this.sendFrame({ entityContainers: { entityIds: [...this.containerEntityIds] } });
+    this.areEntityContainersSent = true;
     while (this.unsentCloses.length > 0) {
       // No open may overtake a close.
       if (!this.pacer.canSend()) return;

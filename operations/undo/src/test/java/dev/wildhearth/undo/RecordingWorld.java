@@ -124,7 +124,7 @@ final class RecordingWorld implements Environment, UndoTarget {
 
     List<Reversal> revertEdits(List<RecordedEdit> edits) {
         return steps.revertEffects(
-                edits.stream().map(RecordingWorld::computeEffect).toList(), Optional.empty());
+                edits.stream().map(RecordingWorld::computeEffect).toList(), Optional.empty(), _ -> List.of());
     }
 
     static EditEffect computeEffect(RecordedEdit edit, String... keptDataPrefixes) {

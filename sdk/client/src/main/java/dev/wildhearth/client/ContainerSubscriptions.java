@@ -2,7 +2,9 @@ package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.protocol.EntityContainerRequest;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.limit.RequestLimits;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -24,6 +26,21 @@ final class ContainerSubscriptions {
     /** The latest refusals on this connection. Each may precede the gateway's answer to a newer open. */
     private final SequencedSet<Position> refusedContainers = new LinkedHashSet<>();
 
+    private final Set<Long> entityIds = new LinkedHashSet<>();
+    private boolean areEntityIdsSent = true;
+
+    void openEntityContainer(long entityId) {
+        if (entityIds.size() == RequestLimits.MAX_ENTITY_CONTAINERS && !entityIds.contains(entityId)) {
+            throw new IllegalStateException(
+                    "too many containers of entities are open: limit=" + RequestLimits.MAX_ENTITY_CONTAINERS);
+        }
+        areEntityIdsSent &= !entityIds.add(entityId);
+    }
+
+    void closeEntityContainer(long entityId) {
+        areEntityIdsSent &= !entityIds.remove(entityId);
+    }
+
     /** Also requests an open container again, because its refusal may be in flight. */
     void openContainer(Position position) {
         openContainers.add(position);
@@ -41,6 +58,7 @@ final class ContainerSubscriptions {
     /** A new connection has no open container. */
     void startConnection() {
         unsentCloses.clear();
+        areEntityIdsSent = entityIds.isEmpty();
         refusedContainers.retainAll(openContainers);
         unsentOpens.addAll(openContainers);
     }
@@ -65,11 +83,15 @@ final class ContainerSubscriptions {
     }
 
     boolean hasUnsentRequests() {
-        return !unsentOpens.isEmpty() || !unsentCloses.isEmpty();
+        return !unsentOpens.isEmpty() || !unsentCloses.isEmpty() || !areEntityIdsSent;
     }
 
     /** Adds some unsent requests to {@code frame}. No open overtakes a close. */
     void takeRequests(ClientFrame.Builder frame) {
+        if (!areEntityIdsSent) {
+            areEntityIdsSent = true;
+            frame.setEntityContainers(EntityContainerRequest.newBuilder().addAllEntityIds(entityIds));
+        }
         for (int count = 0; count < MAX_REQUESTS_PER_FRAME && hasUnsentRequests(); count++) {
             if (unsentCloses.isEmpty()) {
                 frame.addOpenContainers(unsentOpens.removeFirst());

@@ -14,11 +14,15 @@ import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** The entities near the player. Pass it to a client as a listener, and use it on that client's {@link Scheduler}. */
@@ -34,6 +38,8 @@ public final class EntityView implements ClientListener {
     /** The entities of earlier connections that this one has yet to confirm. They stay, so that a reconnection hides none. */
     private final Set<Long> unconfirmedIds = new HashSet<>();
 
+    private final Set<ResourceId> currentChunkIds = new HashSet<>();
+    private final Map<Long, EntityContainer> containers = new HashMap<>();
     private boolean hasWorldTime;
 
     /** The world time less the monotonic time. */
@@ -50,6 +56,19 @@ public final class EntityView implements ClientListener {
     /** Returns the entities by id. The result follows later frames. */
     public Map<Long, VisibleEntity> getEntities() {
         return Collections.unmodifiableMap(entities);
+    }
+
+    /**
+     * Returns whether the entities that {@code chunkId} stores, and their containers, are {@link PartStatus#CURRENT}. If not,
+     * they may lack an edit that other parts show.
+     */
+    public boolean isCurrent(ResourceId chunkId) {
+        return currentChunkIds.contains(chunkId);
+    }
+
+    /** Returns the gateway's latest answer to {@link WildhearthClient#openEntityContainer}, while it shows the entity. */
+    public Optional<EntityContainer> findContainer(long entityId) {
+        return Optional.ofNullable(containers.get(entityId));
     }
 
     /** Returns the world's present tick with its fraction, or 0 before the first entity. It lags by the link's delay. */
@@ -70,6 +89,11 @@ public final class EntityView implements ClientListener {
         ServerFrame fields = frame.getOtherFields();
         if (fields.hasWelcome()) {
             unconfirmedIds.addAll(entities.keySet());
+            currentChunkIds.clear();
+            containers.clear();
+        }
+        if (!fields.hasEntityUpdates()) {
+            return;
         }
         EntityUpdates message = fields.getEntityUpdates();
         if (message.getWorldTimeMillis() != 0) {
@@ -77,9 +101,21 @@ public final class EntityView implements ClientListener {
         }
         message.getUpdatesList().forEach(this::applyUpdate);
         message.getRemovedEntityIdsList().forEach(entities::remove);
+        forEachChunk(message.getCurrentChunksList(), currentChunkIds::add);
+        forEachChunk(message.getStaleChunksList(), currentChunkIds::remove);
+        message.getContainersList()
+                .forEach(update -> containers.compute(
+                        update.getEntityId(), (_, previous) -> EntityContainer.applyUpdate(previous, update)));
+        containers.keySet().retainAll(entities.keySet());
         if (message.getIsComplete()) {
             unconfirmedIds.forEach(entities::remove);
             unconfirmedIds.clear();
+        }
+    }
+
+    private static void forEachChunk(List<Integer> coordinates, Consumer<ResourceId> consumer) {
+        for (int index = 0; index < coordinates.size(); index += 2) {
+            consumer.accept(ResourceId.ofChunk(coordinates.get(index), coordinates.get(index + 1)));
         }
     }
 

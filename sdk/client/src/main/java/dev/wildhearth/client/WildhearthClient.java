@@ -184,6 +184,25 @@ public final class WildhearthClient {
         listener.onContainerClosed(position);
     }
 
+    /**
+     * Subscribes to an entity's container, across crossings and reconnections, until {@link #closeEntityContainer}. An
+     * {@link EntityView} has the contents whenever the player can open it.
+     *
+     * @throws IllegalStateException if 8 others are open, or the client has no {@link EntityView}
+     */
+    public void openEntityContainer(long entityId) {
+        if (!listener.needsEntities()) {
+            throw new IllegalStateException("the client has no EntityView among its listeners: entityId=" + entityId);
+        }
+        containers.openEntityContainer(entityId);
+        sender.scheduleFlush();
+    }
+
+    public void closeEntityContainer(long entityId) {
+        containers.closeEntityContainer(entityId);
+        sender.scheduleFlush();
+    }
+
     /** Drops the current connection and continues through another gateway. */
     public void reconnect() {
         connector.reconnect("reconnection requested");

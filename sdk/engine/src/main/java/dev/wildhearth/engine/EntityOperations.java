@@ -195,7 +195,7 @@ final class EntityOperations {
                 boolean isArrival = entry.inverse() instanceof SetEntity;
                 long dueTick = isArrival ? tick + 1 : entity.motion().findExitTick(chunkId, tick);
                 if (dueTick != Motion.NO_TICK) {
-                    workingSet.environment.onEntityDue(chunkId, dueTick);
+                    workingSet.environment.onEntityDue(chunkId, entity.id(), dueTick);
                 }
             }
         }

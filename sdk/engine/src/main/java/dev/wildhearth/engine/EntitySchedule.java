@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +22,17 @@ public final class EntitySchedule {
     /** Has each entity of the last plan, with 0 if it has started no step. */
     private Long2LongMap startedTicksById = Long2LongMaps.EMPTY_MAP;
 
-    /** {@code players} is null if only crossings are to run. */
-    public Plan planEdits(Engine engine, Chunk chunk, long tick, @Nullable PlayerPositions players) {
+    /** Plans for the entities whose ids pass {@code idFilter}. {@code players} is null if only crossings are to run. */
+    public Plan planEdits(
+            Engine engine, Chunk chunk, long tick, LongPredicate idFilter, @Nullable PlayerPositions players) {
         var dueEdits = new ArrayList<EntityEdit>();
         var startedTicks = new Long2LongOpenHashMap(chunk.getEntities().size());
         long nextCrossingTick = Motion.NO_TICK;
         long nextStepTick = Motion.NO_TICK;
         for (EntityState entity : chunk.getEntities().asMap().values()) {
+            if (!idFilter.test(entity.id())) {
+                continue;
+            }
             long exitTick = entity.motion().findExitTick(chunk.getId(), tick);
             if (exitTick == tick) {
                 dueEdits.add(new EntityEdit.Crossing(
@@ -42,13 +47,11 @@ public final class EntitySchedule {
             EntityType type = engine.getRules().findEntityType(entity.type());
             if (type != null && players != null) {
                 long dueTick = type.computeDueTick(entity.id(), tick);
-
                 if (dueTick > Math.max(entity.lastStepTick(), startedTick) && isActive(entity, type, tick, players)) {
                     dueEdits.add(new EntityEdit.Step(
                             entity, chunk.getId(), type.rule().ruleId(), dueTick, startedTick == 0));
                     startedTick = dueTick;
                 }
-
                 nextStepTick = Math.min(nextStepTick, dueTick + type.periodTicks());
             }
             startedTicks.put(entity.id(), startedTick);

@@ -41,8 +41,8 @@ public interface Environment {
         return Integer.MAX_VALUE;
     }
 
-    /** A run has added an entity to a chunk, or set a motion, so the chunk may have work from {@code dueTick}. Its commit may still fail. */
-    default void onEntityDue(ResourceId chunkId, long dueTick) {}
+    /** A run has added an entity to a chunk, or set its motion, so it may have work from {@code dueTick}. The commit may still fail. */
+    default void onEntityDue(ResourceId chunkId, long entityId, long dueTick) {}
 
     default PlayerPositions getPlayerPositions() {
         return PlayerPositions.NONE;

@@ -315,7 +315,8 @@ public final class TestWorld {
 
     private void runDueEntityEdits(Chunk chunk, List<Outcome> outcomes) {
         EntitySchedule schedule = entitySchedules.computeIfAbsent(chunk.getId(), _ -> new EntitySchedule());
-        for (EntityEdit edit : schedule.planEdits(engine, chunk, tick, players).dueEdits()) {
+        for (EntityEdit edit :
+                schedule.planEdits(engine, chunk, tick, _ -> true, players).dueEdits()) {
             ExecutionResult result = runEdit(() -> edit.prepareRun(engine));
             if (result instanceof ExecutionResult.Rejected && edit instanceof EntityEdit.Crossing crossing) {
                 runEdit(() -> crossing.prepareStop(engine));

@@ -29,6 +29,7 @@ import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Teleport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -274,6 +275,9 @@ final class ActivePlayer implements DeferredFrames.Handler {
         for (Position position : frame.getOpenContainersList()) {
             openContainer(position);
         }
+        if (frame.hasEntityContainers()) {
+            requestEntityContainers(frame.getEntityContainers().getEntityIdsList());
+        }
         for (Edit edit : frame.getEditsList()) {
             handleEdit(edit, nowNanos);
         }
@@ -404,6 +408,17 @@ final class ActivePlayer implements DeferredFrames.Handler {
             sender.requestImmediateFlush();
         } else {
             refuseContainer(position, "too many open containers: limit=" + Viewer.MAX_OPEN_CONTAINERS);
+        }
+    }
+
+    private void requestEntityContainers(List<Long> entityIds) throws RefusalException {
+        if (entityIds.size() > RequestLimits.MAX_ENTITY_CONTAINERS) {
+            throw RefusalException.createLimitExceeded("too many entity_containers: count=%d limit=%d"
+                    .formatted(entityIds.size(), RequestLimits.MAX_ENTITY_CONTAINERS));
+        }
+        if (viewer != null) {
+            viewer.requestEntityContainers(entityIds);
+            sender.requestImmediateFlush();
         }
     }
 

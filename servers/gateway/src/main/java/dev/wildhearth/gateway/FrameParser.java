@@ -113,6 +113,7 @@ final class FrameParser {
                             ClientFrame.CACHED_CHUNKS_FIELD_NUMBER,
                             ClientFrame.QUERIES_FIELD_NUMBER,
                             ClientFrame.POSE_FIELD_NUMBER,
+                            ClientFrame.ENTITY_CONTAINERS_FIELD_NUMBER,
                             ClientFrame.CLOSE_CONTAINERS_FIELD_NUMBER,
                             ClientFrame.OPEN_CONTAINERS_FIELD_NUMBER -> MessageType.FLAT;
                     default -> null;

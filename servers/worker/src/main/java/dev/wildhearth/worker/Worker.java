@@ -73,7 +73,6 @@ public final class Worker implements Server {
             RuleSource ruleSource,
             WorkerClients clients) {
         var messages = new MessagePublisher(context);
-
         LockSession lockSession = clients.lockSessionFactory().apply(new LockEvents());
         worldClock = lockSession.getWorldClock();
         var positions = new PositionFeed(context, clients.placement(), worldClock);
@@ -226,7 +225,6 @@ public final class Worker implements Server {
         }
         if (worker.lockSession().isValid()) {
             blockUpdates.startDueVisits(tick, session.stepContext);
-            entities.startDueVisits(tick, session.stepContext);
         }
         session.runTick();
         if (session != null && tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {

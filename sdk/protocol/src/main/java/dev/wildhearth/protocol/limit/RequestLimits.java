@@ -9,6 +9,8 @@ import java.util.Optional;
 
 /** The fixed limits on what a client sends, which gateways enforce and the SDK observes. */
 public final class RequestLimits {
+    public static final int MAX_ENTITY_CONTAINERS = 8;
+
     public static final int MAX_PAYLOAD_BYTES = 8 << 10;
 
     public static final int MAX_EXPECTED_BLOCKS = 32;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * skips intermediate states. The client knows entities by id, and a crossing is an update, so none is ever shown twice.
  *
  * <p>The gateway's copies usually get both halves of a crossing in one step. If the target is still loading, or its
- * partition lags, the entity stays as it was until the target has caught up. So it is never missing either.
+ * partition lags, the entity stays as it was until the target has caught up. So it is never missing either. A chunk is reported
+ * as stale for as long as its entities may lack an edit that the rest of the view shows.
  */
 final class EntityView {
     /** Entities are shown within this distance, or the view's radius if that is less. */
@@ -40,6 +42,9 @@ final class EntityView {
         /** The chunk's entities at the last flush that read them. */
         Long2ObjectMap<PublicEntity> seenEntities = Long2ObjectMaps.emptyMap();
 
+        /** What the client was told. */
+        boolean isCurrent;
+
         Cell(ChunkEntry entry) {
             this.entry = entry;
         }
@@ -50,6 +55,7 @@ final class EntityView {
                 flushRequester.run();
             }
             changedCells.add(this);
+            uncheckedCells.add(this);
         }
     }
 
@@ -64,8 +70,15 @@ final class EntityView {
     private final Map<ResourceId, Cell> cells = new LinkedHashMap<>();
     private final Set<Cell> loadingCells = new LinkedHashSet<>();
     private final Set<Cell> changedCells = new LinkedHashSet<>();
+
+    /** The cells that are stale, or may have become so. */
+    private final Set<Cell> uncheckedCells = new LinkedHashSet<>();
+
     private final Long2ObjectMap<PublicEntity> shownEntities = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Transit> transits = new LinkedHashMap<>();
+    private final EntityContainerView containers;
+    private final ViewFrontier frontier;
+    private long seenFrontierChangeCount;
     private @Nullable ChunkSquare square;
     private boolean isCompletionReported;
 
@@ -75,25 +88,38 @@ final class EntityView {
         this.allowance = allowance;
         this.minPosition = minPosition;
         this.flushRequester = flushRequester;
+        containers = new EntityContainerView(allowance);
+        frontier = service.getSequencer().getFrontier();
     }
 
-    /** Moves the view to {@code center}, and writes what has changed. Requests another flush while anything waits. */
-    void writeUpdates(FrameBuilder frame, ResourceId center, int viewRadiusChunks, boolean isCongested) {
-        ChunkSquare newSquare = service.createSquare(center, Math.min(viewRadiusChunks, MAX_RADIUS_CHUNKS));
+    void requestContainers(List<Long> entityIds) {
+        containers.setRequest(entityIds);
+    }
+
+    /** Moves the view to {@code actor}, and writes what has changed. Requests another flush while anything waits. */
+    void writeUpdates(FrameBuilder frame, Actor actor, int viewRadiusChunks, boolean isCongested) {
+        ChunkSquare newSquare =
+                service.createSquare(actor.position().getChunkId(), Math.min(viewRadiusChunks, MAX_RADIUS_CHUNKS));
         if (newSquare.equals(square) && !hasPendingWork()) {
             return;
         }
+        EntityUpdates.Builder message = EntityUpdates.newBuilder();
         if (!isCongested) {
-            EntityUpdates.Builder message = EntityUpdates.newBuilder();
-            moveSquare(newSquare);
+            moveSquare(newSquare, message);
             loadCells();
             // Only a worker that has entities reports the time, without which no motion has a meaning.
             if (service.getWorldTime().isSet()
                     || changedCells.stream().allMatch(cell -> getEntities(cell).isEmpty())) {
                 compareCells(frame, message);
                 resolveTransits(message);
-                writeMessage(frame, message);
+                reportCompletion(message);
             }
+            containers.writeUpdates(message, actor, entityId -> lookUpEntity(entityId, frame));
+        }
+        reportStatuses(message, isCongested && !containers.isEmpty());
+        if (message.build().getSerializedSize() > 0) {
+            message.setWorldTimeMillis(service.getWorldTime().getMillis());
+            frame.append(ServerFrame.newBuilder().setEntityUpdates(message).build());
         }
         if (isCongested || hasPendingWork()) {
             flushRequester.run();
@@ -106,11 +132,14 @@ final class EntityView {
     }
 
     private boolean hasPendingWork() {
-        return !changedCells.isEmpty() || !loadingCells.isEmpty() || !transits.isEmpty() || !isCompletionReported;
+        return !uncheckedCells.isEmpty()
+                || !transits.isEmpty()
+                || !containers.isEmpty()
+                || seenFrontierChangeCount != frontier.getChangeCount();
     }
 
     /** The entities of a released chunk are in transit, because they may have just moved to one that stays. */
-    private void moveSquare(ChunkSquare newSquare) {
+    private void moveSquare(ChunkSquare newSquare, EntityUpdates.Builder message) {
         if (newSquare.equals(square)) {
             return;
         }
@@ -120,12 +149,14 @@ final class EntityView {
                     var cell = new Cell(cache.retainEntry(chunkId));
                     allowance.chargeSubscription();
                     loadingCells.add(cell);
+                    uncheckedCells.add(cell);
                     return cell;
                 }));
         cells.values().removeIf(cell -> {
             boolean isOutside = !newSquare.contains(cell.entry.chunkId.getChunkX(), cell.entry.chunkId.getChunkZ());
             if (isOutside) {
                 cell.seenEntities.keySet().forEach((long entityId) -> startTransit(entityId, cell));
+                setStatus(cell, false, message);
                 releaseCell(cell);
             }
             return isOutside;
@@ -242,15 +273,61 @@ final class EntityView {
         }
     }
 
-    private void writeMessage(FrameBuilder frame, EntityUpdates.Builder message) {
+    private void reportCompletion(EntityUpdates.Builder message) {
         if (!isCompletionReported && loadingCells.isEmpty()) {
             isCompletionReported = true;
             message.setIsComplete(true);
         }
-        if (message.getUpdatesCount() > 0 || message.getRemovedEntityIdsCount() > 0 || message.getIsComplete()) {
-            message.setWorldTimeMillis(service.getWorldTime().getMillis());
-            frame.append(ServerFrame.newBuilder().setEntityUpdates(message).build());
+    }
+
+    private EntityContainerView.Lookup lookUpEntity(long entityId, FrameBuilder frame) {
+        PublicEntity shown = shownEntities.get(entityId);
+        if (shown == null) {
+            return new EntityContainerView.Lookup.Absent();
         }
+        Cell cell = cells.get(shown.chunkId());
+        if (cell == null || cell.entities == null || !getEntities(cell).containsKey(entityId)) {
+            return new EntityContainerView.Lookup.Pending();
+        }
+        frame.includePosition(cell.entry.getPosition());
+        return new EntityContainerView.Lookup.Shown(
+                shown.computePosition(service.getWorldTime().getTick()), cell.entities.findContainer(entityId));
+    }
+
+    /** With {@code hasHeldContainers}, every chunk is stale, because no listener reports the changes of slots. */
+    private void reportStatuses(EntityUpdates.Builder message, boolean hasHeldContainers) {
+        if (hasHeldContainers || seenFrontierChangeCount != frontier.getChangeCount()) {
+            seenFrontierChangeCount = frontier.getChangeCount();
+            uncheckedCells.addAll(cells.values());
+        }
+        uncheckedCells.removeIf(cell -> {
+            setStatus(cell, !hasHeldContainers && isCurrent(cell), message);
+            return cell.isCurrent;
+        });
+    }
+
+    /** A current chunk has exactly its own entities, so the client must have dropped those of its earlier connections. */
+    private boolean isCurrent(Cell cell) {
+        ResourceId chunkId = cell.entry.chunkId;
+        return isCompletionReported
+                && cell.entities != null
+                && !changedCells.contains(cell)
+                && !frontier.isStale(chunkId)
+                && cache.isSettled(cell.entry)
+                && transits.keySet().stream()
+                        .noneMatch(entityId -> requireNonNull(shownEntities.get((long) entityId))
+                                .chunkId()
+                                .equals(chunkId));
+    }
+
+    private static void setStatus(Cell cell, boolean isCurrent, EntityUpdates.Builder message) {
+        ResourceId chunkId = cell.entry.chunkId;
+        if (isCurrent && !cell.isCurrent) {
+            message.addCurrentChunks(chunkId.getChunkX()).addCurrentChunks(chunkId.getChunkZ());
+        } else if (!isCurrent && cell.isCurrent) {
+            message.addStaleChunks(chunkId.getChunkX()).addStaleChunks(chunkId.getChunkZ());
+        }
+        cell.isCurrent = isCurrent;
     }
 
     private void releaseCell(Cell cell) {
@@ -259,6 +336,7 @@ final class EntityView {
         }
         loadingCells.remove(cell);
         changedCells.remove(cell);
+        uncheckedCells.remove(cell);
         cache.releaseEntry(cell.entry);
     }
 

@@ -156,6 +156,13 @@ public final class Viewer {
         return containers.tryOpenContainer(position, minLogPosition);
     }
 
+    /** Replaces the entities whose containers are shown. It has no effect without {@code Feature.ENTITIES}. */
+    public void requestEntityContainers(List<Long> entityIds) {
+        if (entities != null) {
+            entities.requestContainers(entityIds);
+        }
+    }
+
     /** Tells the client of each part of the view once that includes the given edit. Changes continue meanwhile. */
     public void reloadView(long minLogPosition, long sequenceNumber) {
         chunks.reloadChunks(minLogPosition, sequenceNumber);
@@ -210,7 +217,7 @@ public final class Viewer {
         needsChunks |= isCongested;
         playerReader.drainChanges(frame, isCongested);
         if (entities != null) {
-            entities.writeUpdates(frame, actor.position().getChunkId(), radiusChunks, isCongested);
+            entities.writeUpdates(frame, actor, radiusChunks, isCongested);
         }
         if (hasOpenContainers) {
             containers.writeUpdates(frame, actor, isCongested);

@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway.view;
 
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.world.Machine;
 import java.util.concurrent.TimeUnit;
 
 /** The world time, from the latest reading that a worker has sent. It may step back, because that time stops in an outage. */
@@ -22,6 +23,10 @@ public final class WorldTimeEstimate {
 
     boolean isSet() {
         return isSet;
+    }
+
+    long getTick() {
+        return getMillis() / Machine.Schedule.TICK_DURATION.toMillis();
     }
 
     /** Returns 0 unless {@link #isSet}. */

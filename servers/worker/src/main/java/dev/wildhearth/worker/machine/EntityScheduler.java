@@ -9,8 +9,14 @@ import dev.wildhearth.worker.scheduling.EntityTimer;
 import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,12 +31,13 @@ import org.jspecify.annotations.Nullable;
  * is only a hint, and a needless one changes nothing. There are three reasons for one:
  *
  * <ul>
- *   <li>This worker has set a motion or read one, and its crossing is due.
+ *   <li>A crossing is due of an entity that this worker has moved or set in motion, or that it has read in its own area.
+ *       It follows no other entity, because several workers would then compete for the chunk's lease without end.
  *   <li>This worker owns the area, the stores' index lists the chunk, and a player is near. Only these visits run steps.
  *   <li>This worker owns the area, and the index lists an entity that is on a long way. That covers a failed worker.
  * </ul>
  *
- * <p>Any other chunk costs one entry of the index, and no lease, read or commit.
+ * <p>Any other chunk costs one bit of the index, and no lease, read or commit.
  */
 public final class EntityScheduler implements EntityTimer {
     private static final int ACTIVATION_INTERVAL_TICKS = 5;
@@ -48,6 +55,7 @@ public final class EntityScheduler implements EntityTimer {
     static final class TrackedChunk {
         final ResourceId id;
         final EntitySchedule schedule = new EntitySchedule();
+        private final LongSet followedIds = new LongOpenHashSet(0);
         private long visitTick = Motion.NO_TICK;
 
         /** A chunk has one visit at a time, so a backlog cannot build up. */
@@ -60,7 +68,14 @@ public final class EntityScheduler implements EntityTimer {
         }
     }
 
-    private final Map<AreaId, Map<ResourceId, MachineIndex.Entry>> indexEntriesByArea = new HashMap<>();
+    /** By Morton code of an owned area: the {@link ChunkMasks} of its chunks with entities, and of those with a traveler. */
+    private final Long2LongMap entityMasks = new Long2LongOpenHashMap();
+
+    private final Long2LongMap travelerMasks = new Long2LongOpenHashMap();
+
+    /** The due visits whose chunks wait for the {@link LoadWindow}. */
+    private final ArrayDeque<TrackedChunk> loadQueue = new ArrayDeque<>();
+
     private final Map<ResourceId, TrackedChunk> trackedChunks = new HashMap<>();
     private final NavigableSet<TrackedChunk> scheduledChunks = new TreeSet<>(
             Comparator.comparingLong((TrackedChunk chunk) -> chunk.visitTick).thenComparing(chunk -> chunk.id));
@@ -76,8 +91,10 @@ public final class EntityScheduler implements EntityTimer {
     }
 
     @Override
-    public void onEntityDue(ResourceId chunkId, long dueTick) {
-        requestVisit(trackedChunks.computeIfAbsent(chunkId, TrackedChunk::new), dueTick);
+    public void onEntityDue(ResourceId chunkId, long entityId, long dueTick) {
+        TrackedChunk chunk = trackChunk(chunkId);
+        chunk.followedIds.add(entityId);
+        requestVisit(chunk, dueTick);
     }
 
     /** Is called in each tick. */
@@ -85,8 +102,8 @@ public final class EntityScheduler implements EntityTimer {
         positions.refreshPositions(hasChunks() || worker.engine().getRules().needsPlayerPositions());
     }
 
-    public void startDueVisits(long currentTick, StepContext session) {
-        if (currentTick >= nextActivationTick && !indexEntriesByArea.isEmpty()) {
+    void startDueVisits(long currentTick, StepContext session) {
+        if (currentTick >= nextActivationTick && !entityMasks.isEmpty()) {
             nextActivationTick = currentTick + ACTIVATION_INTERVAL_TICKS;
             activateChunks(currentTick);
         }
@@ -97,48 +114,59 @@ public final class EntityScheduler implements EntityTimer {
                 requestVisit(chunk, currentTick + 1);
             } else {
                 chunk.isVisited = true;
-                session.scheduler()
-                        .scheduleEdit(new EntityVisit(worker, session, this, chunk), PendingEdit.WorkClass.MACHINE);
+                if (session.leases().findLease(chunk.id) == null) {
+                    loadQueue.add(chunk);
+                } else {
+                    startVisit(chunk, session);
+                }
             }
         }
     }
 
+    /** Starts one visit that waits for its chunk, and returns false if none does. */
+    boolean tryStartLoad(StepContext session, LoadWindow loadWindow) {
+        TrackedChunk chunk = loadQueue.poll();
+        if (chunk != null) {
+            loadWindow.startLoad(session.leases(), chunk.id, worker.loop().getMonotonicNanos());
+            startVisit(chunk, session);
+        }
+        return chunk != null;
+    }
+
     boolean hasChunks() {
-        return !indexEntriesByArea.isEmpty() || !trackedChunks.isEmpty();
+        return !entityMasks.isEmpty() || !trackedChunks.isEmpty();
     }
 
     /** {@code entry} is null if the chunk has no entities, or its area has another owner. */
     void setIndexEntry(ResourceId chunkId, MachineIndex.@Nullable Entry entry) {
-        AreaId areaId = AreaId.ofChunk(chunkId);
-        if (entry == null) {
-            indexEntriesByArea.computeIfPresent(areaId, (_, entries) -> {
-                entries.remove(chunkId);
-                return entries.isEmpty() ? null : entries;
-            });
-            return;
-        }
-        indexEntriesByArea.computeIfAbsent(areaId, _ -> new HashMap<>(2)).put(chunkId, entry);
-        if (entry.hasTraveler()) {
-            onEntityDue(chunkId, clock.getCurrentTick());
+        boolean hasTraveler = entry != null && entry.hasTraveler();
+        setBit(entityMasks, chunkId, entry != null);
+        setBit(travelerMasks, chunkId, hasTraveler);
+        if (hasTraveler) {
+            requestVisit(trackChunk(chunkId), clock.getCurrentTick());
         }
     }
 
     /** Returns the due edits of a chunk that a visit has loaded, and schedules its next visit. */
     List<EntityEdit> planEdits(TrackedChunk tracked, Chunk chunk) {
         long currentTick = clock.getCurrentTick();
-        AreaId areaId = AreaId.ofChunk(tracked.id);
-        tracked.isActive =
-                worker.nodeId().equals(worker.placement().findOwner(areaId).orElse(null)) && hasPlayerNear(tracked.id);
-        EntitySchedule.Plan plan =
-                tracked.schedule.planEdits(worker.engine(), chunk, currentTick, tracked.isActive ? positions : null);
-        MachineIndex.Entry entry =
-                indexEntriesByArea.getOrDefault(areaId, Map.of()).get(tracked.id);
+        boolean isOwned = worker.nodeId()
+                .equals(worker.placement().findOwner(AreaId.ofChunk(tracked.id)).orElse(null));
+        tracked.isActive = isOwned && hasPlayerNear(tracked.id);
+        EntitySchedule.Plan plan = tracked.schedule.planEdits(
+                worker.engine(),
+                chunk,
+                currentTick,
+                entityId -> isOwned || tracked.followedIds.contains(entityId),
+                tracked.isActive ? positions : null);
+        tracked.followedIds.removeIf((long entityId) -> !hasPendingCrossing(chunk, entityId, currentTick));
         // Without either, the next entity that arrives from another worker changes the index.
-        tracked.isActive &= entry != null || chunk.getEntities().size() > 0;
+        tracked.isActive &=
+                hasBit(entityMasks, tracked.id) || chunk.getEntities().size() > 0;
         requestVisit(tracked, plan.nextCrossingTick());
         if (tracked.isActive) {
             requestVisit(tracked, Math.min(plan.nextStepTick(), currentTick + ACTIVE_RECHECK_TICKS));
-        } else if (entry != null && entry.hasTraveler()) {
+        } else if (hasBit(travelerMasks, tracked.id)) {
             requestVisit(tracked, currentTick + TRAVELER_RECHECK_TICKS);
         }
         return plan.dueEdits();
@@ -151,9 +179,22 @@ public final class EntityScheduler implements EntityTimer {
         }
     }
 
-    /** A visit or a crossing could not run or commit. */
+    /** A crossing could not run or commit. */
+    void retryCrossing(ResourceId chunkId, long entityId) {
+        onEntityDue(chunkId, entityId, clock.getCurrentTick() + RETRY_DELAY_TICKS);
+    }
+
+    /** A visit could not run. */
     void retryVisit(ResourceId chunkId) {
-        onEntityDue(chunkId, clock.getCurrentTick() + RETRY_DELAY_TICKS);
+        requestVisit(trackChunk(chunkId), clock.getCurrentTick() + RETRY_DELAY_TICKS);
+    }
+
+    private TrackedChunk trackChunk(ResourceId chunkId) {
+        return trackedChunks.computeIfAbsent(chunkId, TrackedChunk::new);
+    }
+
+    private void startVisit(TrackedChunk chunk, StepContext session) {
+        session.scheduler().scheduleEdit(new EntityVisit(worker, session, this, chunk), PendingEdit.WorkClass.MACHINE);
     }
 
     /** Its cost follows the players, not the size of the index. */
@@ -161,11 +202,10 @@ public final class EntityScheduler implements EntityTimer {
         var areaIds = new HashSet<AreaId>();
         positions.getOccupiedAreas().forEach(areaId -> areaIds.addAll(areaId.listNeighborhood()));
         for (AreaId areaId : areaIds) {
-            for (ResourceId chunkId :
-                    indexEntriesByArea.getOrDefault(areaId, Map.of()).keySet()) {
+            for (ResourceId chunkId : ChunkMasks.listChunks(areaId, entityMasks.get(areaId.mortonCode()))) {
                 TrackedChunk tracked = trackedChunks.get(chunkId);
                 if ((tracked == null || !tracked.isActive) && hasPlayerNear(chunkId)) {
-                    onEntityDue(chunkId, currentTick);
+                    requestVisit(trackChunk(chunkId), currentTick);
                 }
             }
         }
@@ -176,6 +216,26 @@ public final class EntityScheduler implements EntityTimer {
                 chunkId,
                 Math.max(
                         MIN_ACTIVATION_RADIUS_BLOCKS, worker.engine().getRules().getMaxActivationRadiusBlocks()));
+    }
+
+    private static boolean hasPendingCrossing(Chunk chunk, long entityId, long tick) {
+        EntityState entity = chunk.getEntities().get(chunk.getEntities().findKey(entityId));
+        return entity != null && entity.motion().findExitTick(chunk.getId(), tick) != Motion.NO_TICK;
+    }
+
+    private static boolean hasBit(Long2LongMap masks, ResourceId chunkId) {
+        return (masks.get(AreaId.ofChunk(chunkId).mortonCode()) & ChunkMasks.computeBit(chunkId)) != 0;
+    }
+
+    private static void setBit(Long2LongMap masks, ResourceId chunkId, boolean isSet) {
+        long areaCode = AreaId.ofChunk(chunkId).mortonCode();
+        long bit = ChunkMasks.computeBit(chunkId);
+        long mask = isSet ? masks.get(areaCode) | bit : masks.get(areaCode) & ~bit;
+        if (mask == 0) {
+            masks.remove(areaCode);
+        } else {
+            masks.put(areaCode, mask);
+        }
     }
 
     /** Keeps a scheduled visit that is earlier. */

@@ -114,7 +114,7 @@ final class EntityTask extends PendingEdit implements BatchedEdit {
 
     private void retryCrossing() {
         if (plannedEdit instanceof EntityEdit.Crossing) {
-            visit.retryLater();
+            visit.retryCrossing(plannedEdit.entity().id());
         }
     }
 

@@ -62,12 +62,12 @@ final class EntityVisit extends PendingEdit {
 
     @Override
     public void onAborted() {
-        retryLater();
+        scheduler.retryVisit(tracked.id);
         scheduler.onVisitFinished(tracked);
     }
 
-    void retryLater() {
-        scheduler.retryVisit(tracked.id);
+    void retryCrossing(long entityId) {
+        scheduler.retryCrossing(tracked.id, entityId);
     }
 
     void onTaskFinished() {

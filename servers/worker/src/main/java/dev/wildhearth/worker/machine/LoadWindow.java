@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Limits the chunk loads that machines have in progress. They share the queues of the lock service, the log and the stores
+ * Limits the chunk loads that machines and entities have in progress. They share the queues of the lock service, the log and the stores
  * with players' logins and edits, so the limit falls while even the fastest load is delayed by over the {@link QueueDelay} target.
  * See journal/design/restarts.md.
  */

@@ -58,7 +58,7 @@ public final class MachineScheduler {
                 this::cancelMachine);
     }
 
-    /** Starts the steps due up to {@code currentTick}, or skips them if {@code session} is null. */
+    /** Starts the steps and entities' visits that are due up to {@code currentTick}. It skips the steps if {@code session} is null. */
     public void startDueSteps(long currentTick, @Nullable StepContext session) {
         ownedMachines.listOutdatedAreas();
         worker.suspendedOwners()
@@ -80,6 +80,7 @@ public final class MachineScheduler {
             }
         }
         if (session != null) {
+            entities.startDueVisits(currentTick, session);
             startQueuedLoads(session);
         }
     }
@@ -129,18 +130,29 @@ public final class MachineScheduler {
         }
     }
 
+    /** Machines and entities take turns, so that neither waits for the other's whole queue. */
     private void startQueuedLoads(StepContext session) {
-        while (!loadQueue.isEmpty() && loadWindow.hasCapacity()) {
-            ScheduledMachine machine = loadQueue.remove();
-            machine.isWaitingForLoad = false;
-            if (!machine.isCancelled) {
-                loadWindow.startLoad(
-                        session.leases(), machine.entry.chunkId(), worker.loop().getMonotonicNanos());
-                if (machine.deferredTick >= 0) {
-                    scheduleStep(machine, machine.deferredTick, session);
-                }
+        boolean hasStartedLoad = true;
+        while (hasStartedLoad && loadWindow.hasCapacity()) {
+            hasStartedLoad = tryStartLoad(session);
+            hasStartedLoad |= entities.tryStartLoad(session, loadWindow);
+        }
+    }
+
+    private boolean tryStartLoad(StepContext session) {
+        ScheduledMachine machine = loadQueue.poll();
+        if (machine == null) {
+            return false;
+        }
+        machine.isWaitingForLoad = false;
+        if (!machine.isCancelled) {
+            loadWindow.startLoad(
+                    session.leases(), machine.entry.chunkId(), worker.loop().getMonotonicNanos());
+            if (machine.deferredTick >= 0) {
+                scheduleStep(machine, machine.deferredTick, session);
             }
         }
+        return true;
     }
 
     private void scheduleStep(ScheduledMachine machine, long dueTick, StepContext session) {

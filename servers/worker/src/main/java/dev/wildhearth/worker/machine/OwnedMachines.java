@@ -1,13 +1,11 @@
 package dev.wildhearth.worker.machine;
 
-import dev.wildhearth.cluster.placement.AreaCurve;
-import dev.wildhearth.cluster.placement.SlotRange;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,27 +33,23 @@ final class OwnedMachines {
     /** The machines of a chunk that run here, and the number of its others, for which there was no capacity. */
     private record ChunkMachines(long digest, List<ScheduledMachine> machines, int unscheduledCount) {}
 
+    /** An area that this worker owns. If it is lost and regained, it gets a new object, and old listings are ignored. */
     private static final class Area {
         final AreaId id;
-        /** A listing must be at least this recent. */
-        long changePosition;
-
-        boolean isOwned;
         boolean isListing;
         long listingStartNanos;
-
-        /** Rises when the area is lost. A listing holds only the changes to what was known when it was requested. */
-        int ownershipCount;
-
         final Map<ResourceId, ChunkMachines> chunks = new HashMap<>();
+
+        /** By digest, of which they have two: the {@link ChunkMasks} of the chunks that list only entities. */
+        final Long2LongMap entityChunkMasks = new Long2LongArrayMap();
 
         Area(AreaId id) {
             this.id = id;
         }
     }
 
+    private final KnownAreas knownAreas = new KnownAreas();
     private final Map<AreaId, Area> areas = new HashMap<>();
-    private final Int2ObjectSortedMap<List<Area>> areasBySlot = new Int2ObjectAVLTreeMap<>();
     private final Set<Area> outdatedAreas = new LinkedHashSet<>();
 
     /** The areas whose listings count toward {@link #MAX_CONCURRENT_LISTINGS}. */
@@ -112,68 +106,56 @@ final class OwnedMachines {
                 area.listingStartNanos = nowNanos;
                 recentListings.add(area);
                 listingCount++;
-                int ownershipCount = area.ownershipCount;
                 index.listMachines(
                         area.id,
                         listKnownChunks(area),
-                        area.changePosition,
-                        listing -> onListed(area, ownershipCount, listing));
+                        knownAreas.getChangePosition(area.id),
+                        listing -> onListed(area, listing));
             }
         }
     }
 
     private void onPlacementChanged() {
-        for (SlotRange range : worker.placement().getChangedSlots()) {
-            areasBySlot
-                    .subMap(range.start(), range.end())
-                    .values()
-                    .forEach(slotAreas -> slotAreas.forEach(this::updateOwnership));
-        }
-    }
-
-    private Area createArea(AreaId areaId) {
-        var area = new Area(areaId);
-        areasBySlot
-                .computeIfAbsent(AreaCurve.computeSlot(areaId), (int _) -> new ArrayList<>(1))
-                .add(area);
-        return area;
+        worker.placement().getChangedSlots().forEach(range -> knownAreas.forEachArea(range, this::updateOwnership));
     }
 
     private void onAreaChanged(AreaId areaId, long position) {
-        Area area = areas.computeIfAbsent(areaId, this::createArea);
-        area.changePosition = Math.max(area.changePosition, position);
-        updateOwnership(area);
-        if (area.isOwned) {
+        knownAreas.recordChange(areaId, position);
+        updateOwnership(areaId);
+        Area area = areas.get(areaId);
+        if (area != null) {
             outdatedAreas.add(area);
         }
     }
 
-    private void updateOwnership(Area area) {
-        boolean wasOwned = area.isOwned;
-        area.isOwned =
-                worker.nodeId().equals(worker.placement().findOwner(area.id).orElse(null));
-        if (area.isOwned && !wasOwned) {
-            outdatedAreas.add(area);
-        } else if (wasOwned && !area.isOwned) {
+    private void updateOwnership(AreaId areaId) {
+        boolean isOwned =
+                worker.nodeId().equals(worker.placement().findOwner(areaId).orElse(null));
+        Area area = areas.get(areaId);
+        if (isOwned && area == null) {
+            outdatedAreas.add(areas.computeIfAbsent(areaId, Area::new));
+        } else if (!isOwned && area != null) {
+            areas.remove(areaId);
             outdatedAreas.remove(area);
-            List.copyOf(area.chunks.keySet())
-                    .forEach(chunkId -> replaceMachines(area, new MachineIndex.ChunkListing(chunkId, 0, List.of())));
-            area.ownershipCount++;
+            listKnownChunks(area)
+                    .forEach(chunk ->
+                            replaceMachines(area, new MachineIndex.ChunkListing(chunk.chunkId(), 0, List.of())));
         }
     }
 
     private static List<MachineIndex.KnownChunk> listKnownChunks(Area area) {
-        return area.chunks.entrySet().stream()
-                .map(chunk -> new MachineIndex.KnownChunk(
-                        chunk.getKey(), chunk.getValue().digest()))
-                .toList();
+        var knownChunks = new ArrayList<MachineIndex.KnownChunk>();
+        area.chunks.forEach((chunkId, chunk) -> knownChunks.add(new MachineIndex.KnownChunk(chunkId, chunk.digest())));
+        area.entityChunkMasks.forEach((digest, mask) -> ChunkMasks.listChunks(area.id, mask)
+                .forEach(chunkId -> knownChunks.add(new MachineIndex.KnownChunk(chunkId, digest))));
+        return knownChunks;
     }
 
-    private void onListed(Area area, int ownershipCount, MachineIndex.Listing listing) {
+    private void onListed(Area area, MachineIndex.Listing listing) {
         area.isListing = false;
         recentListings.remove(area);
         listingCount--;
-        if (ownershipCount == area.ownershipCount) {
+        if (area.equals(areas.get(area.id))) {
             listing.changedChunks().forEach(chunk -> replaceMachines(area, chunk));
             if (!listing.isComplete()) {
                 outdatedAreas.add(area);
@@ -183,6 +165,8 @@ final class OwnedMachines {
 
     private void replaceMachines(Area area, MachineIndex.ChunkListing listing) {
         var removedMachines = new LinkedHashMap<MachineIndex.Entry, ScheduledMachine>();
+        long chunkBit = ChunkMasks.computeBit(listing.chunkId());
+        area.entityChunkMasks.replaceAll((_, mask) -> mask & ~chunkBit);
         ChunkMachines previous = area.chunks.remove(listing.chunkId());
         if (previous != null) {
             previous.machines().forEach(machine -> removedMachines.put(machine.entry, machine));
@@ -217,7 +201,9 @@ final class OwnedMachines {
             machines.trimToSize();
             faultLog.reportUnscheduledMachines(listing.chunkId(), excessCount, getMaxMachineCount());
         }
-        if (!listing.entries().isEmpty()) {
+        if (entitiesEntry != null && listing.entries().size() == 1) {
+            area.entityChunkMasks.mergeLong(listing.digest(), chunkBit, (mask, bit) -> mask | bit);
+        } else if (!listing.entries().isEmpty()) {
             area.chunks.put(listing.chunkId(), new ChunkMachines(listing.digest(), machines, excessCount));
         }
         unscheduledCount += excessCount;

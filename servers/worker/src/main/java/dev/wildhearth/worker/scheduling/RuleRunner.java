@@ -139,8 +139,8 @@ public final class RuleRunner implements Environment {
     }
 
     @Override
-    public void onEntityDue(ResourceId chunkId, long dueTick) {
-        entityTimer.onEntityDue(chunkId, dueTick);
+    public void onEntityDue(ResourceId chunkId, long entityId, long dueTick) {
+        entityTimer.onEntityDue(chunkId, entityId, dueTick);
     }
 
     @Override
