@@ -58,3 +58,21 @@ test("a reconnection keeps the entities until the new view is complete", () => {
   applyFrame(view, { entityUpdates: { updates: [createUpdate(2n)], removedEntityIds: [1n], isComplete: true } });
   assert.deepEqual([...view.entities.keys()], [2n]);
 });
+
+test("a container follows its entity, and a reconnection makes every chunk stale", () => {
+  const view = new EntityView();
+  const gold = { type: 5, count: 2 };
+  const snapshot = { entityId: 7n, isSnapshot: true, slotCount: 3, stackLimit: 64, slots: [{ index: 0, items: gold }] };
+  applyFrame(view, { entityUpdates: { updates: [createUpdate(7n)], containers: [snapshot], currentChunks: [0, 0, 1, 0] } });
+  const move = { entityId: 7n, slots: [{ index: 0 }, { index: 2, items: gold }] };
+  applyFrame(view, { entityUpdates: { updates: [{ entityId: 7n, chunkX: 1 }], containers: [move], staleChunks: [0, 0] } });
+  const container = view.containers.get(7n);
+  assert.deepEqual(container?.slots.map((items) => items?.count), [undefined, undefined, 2]);
+  assert.equal(container.stackLimit, 64);
+  assert.deepEqual([view.isCurrent(0, 0), view.isCurrent(1, 0)], [false, true]);
+
+  applyFrame(view, { entityUpdates: { containers: [{ entityId: 7n, closeReason: "out of reach" }] } });
+  assert.deepEqual(view.containers.get(7n), { slots: [], stackLimit: 0, closeReason: "out of reach" });
+  applyFrame(view, { welcome: {} });
+  assert.deepEqual([view.containers.size, view.isCurrent(1, 0)], [0, false]);
+});

@@ -11,6 +11,8 @@ final class QuotaData {
     static final String STEPS_KEY = "wildhearth/quota/steps";
     static final String CONTAINERS_KEY = "wildhearth/quota/containers";
 
+    static final String ENTITIES_KEY = "wildhearth/quota/entities";
+
     /** The index of the machine follows. */
     static final String CHARGE_KEY_PREFIX = "wildhearth/quota/machine/";
 

@@ -179,7 +179,7 @@ final class StorageConverter {
                             key, entity.map(EntityState::id).orElse(0L)));
                     writes.add(convertEntityValue(
                             key,
-                            "identity",
+                            Write.EntityWrite.IDENTITY_NAME,
                             entity.map(StorageConverter::encodeIdentity).orElse(new byte[0])));
                     writes.add(convertEntityValue(
                             key,

@@ -42,6 +42,9 @@ public sealed interface Write {
         /** The name of the entry that holds an entity's motion. */
         public static final String MOTION_NAME = "motion";
 
+        /** The name of the entry that holds an entity's type, owner and spawn tick, as 64-bit integers. */
+        public static final String IDENTITY_NAME = "identity";
+
         /** Returns the prefix of the {@link DataWrite} keys that hold the attributes of the entity at {@code index}. */
         public static String formatKeyPrefix(int index) {
             return "wildhearth/entity/" + index + "/";

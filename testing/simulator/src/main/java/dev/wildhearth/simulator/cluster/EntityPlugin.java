@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.GamePlugin;
-import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.api.InterceptorTransaction;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.Transaction;
+import dev.wildhearth.api.WorldChange;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -17,17 +18,27 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.ResourceDelta;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /**
  * Entities that carry players' items back and forth over the borders at the world's center, where four areas meet.
- * Players find them by the id and position of an earlier reply, so their hints are outdated.
+ * Players find them by the id and position of an earlier reply, so their hints are outdated. Logins spawn entities, logouts
+ * remove them, mobs teleport players, and an interceptor vetoes some crossings.
  */
-public final class EntityPlugin implements GamePlugin, Rule<EntityPlugin.Command, ActionTransaction> {
+public final class EntityPlugin implements Rule<EntityPlugin.Command, ActionTransaction> {
     public static final int ACTION_ID = 9001;
     public static final int MOB_RULE_ID = 9002;
+    public static final int LOGIN_RULE_ID = 9003;
+    public static final int LOGOUT_RULE_ID = 9004;
+
+    /** The versions repeat after this many. A multiple of it has all rules. */
+    public static final int VERSION_COUNT = 3;
+
+    private static final int INTERCEPTOR_ID = 9005;
+    private static final int MAX_LOGIN_ENTITY_COUNT = 4;
 
     private static final int CART = 1;
     private static final int MOB = 2;
@@ -64,13 +75,23 @@ public final class EntityPlugin implements GamePlugin, Rule<EntityPlugin.Command
         }
     }
 
-    @Override
-    public void registerRules(GameRegistry registry) {
-        registry.addAction(ACTION_ID, this);
-        registry.addEntityRule(MOB_RULE_ID, MOB, 6, 48, this::stepMob);
+    /** One version lacks the mobs' rule, and another has a different period and only the mobs' rule. */
+    public GamePlugin createVersion(int versionNumber) {
+        int variant = versionNumber % VERSION_COUNT;
+        return registry -> {
+            registry.addAction(ACTION_ID, this);
+            if (variant != 1) {
+                registry.addEntityRule(MOB_RULE_ID, MOB, variant == 0 ? 6 : 11, 48, this::stepMob);
+            }
+            if (variant != 2) {
+                registry.addLoginRule(LOGIN_RULE_ID, this::spawnCompanion);
+                registry.addLogoutRule(LOGOUT_RULE_ID, this::removeCompanion);
+                registry.addInterceptor(INTERCEPTOR_ID, EntityPlugin::interceptChanges);
+            }
+        };
     }
 
-    /** Makes the mobs rest, so that the world stops changing. */
+    /** Makes the mobs rest, and logins and logouts change nothing, so that the world stops changing. */
     public void stopMobs() {
         areMobsStopped = true;
     }
@@ -110,6 +131,41 @@ public final class EntityPlugin implements GamePlugin, Rule<EntityPlugin.Command
         }
     }
 
+    private void spawnCompanion(ActionTransaction transaction) {
+        if (!areMobsStopped && transaction.listEntitiesNear(HOME, 12).size() < MAX_LOGIN_ENTITY_COUNT) {
+            Entity cart = spawnCarrier(CART, new SplittableRandom(transaction.getCurrentTick()), transaction);
+            moveLastItem(transaction.getActorInventory(), cart.getContainer());
+        }
+    }
+
+    private void removeCompanion(ActionTransaction transaction) {
+        transaction.listEntitiesNear(HOME, 12).stream()
+                .filter(entity -> !areMobsStopped
+                        && entity.getOwnerId() == transaction.getActor().playerId())
+                .findFirst()
+                .ifPresent(
+                        entity -> transaction.removeEntity(entity).forEach(transaction.getActorInventory()::addItems));
+    }
+
+    /** Vetoes every eighth crossing, and marks each entity that a player has filled or moved. */
+    private static void interceptChanges(List<WorldChange> changes, InterceptorTransaction transaction) {
+        for (WorldChange change : changes) {
+            if (!(change instanceof WorldChange.EntityChange entity)
+                    || entity.addedItems().isEmpty()) {
+                continue;
+            }
+            if (transaction.getRuleId() == ACTION_ID) {
+                transaction
+                        .getEntity(entity.entityId(), entity.position())
+                        .getData()
+                        .setValue("filled", new byte[] {(byte) transaction.getCurrentTick()});
+            } else if (transaction.getRuleId() == ResourceDelta.Cause.CROSSING_RULE_ID
+                    && (entity.entityId() + transaction.getCurrentTick()) % 8 == 0) {
+                throw new RejectionException("the border is closed");
+            }
+        }
+    }
+
     private static Entity spawnCarrier(int type, SplittableRandom random, Transaction transaction) {
         Entity entity = transaction.spawnEntity(type, drawPosition(random, 4));
         entity.createContainer(new ContainerSpec(8, 64, ContainerSpec.NO_OWNER));
@@ -118,7 +174,7 @@ public final class EntityPlugin implements GamePlugin, Rule<EntityPlugin.Command
         return entity;
     }
 
-    /** Wanders, counts its moves, and sometimes takes an item from a neighbor or a nearby player. */
+    /** Wanders, counts its moves, and sometimes takes an item from a neighbor or a nearby player, or teleports that player. */
     private void stepMob(Entity mob, Transaction transaction) {
         var random = new SplittableRandom(mob.getId() ^ transaction.getCurrentTick());
         if (mob.isMoving() || areMobsStopped) {
@@ -138,6 +194,11 @@ public final class EntityPlugin implements GamePlugin, Rule<EntityPlugin.Command
                         .findFirst()
                         .ifPresent(player ->
                                 moveLastItem(transaction.getInventory(player.playerId()), mob.getContainer()));
+            case 2 ->
+                transaction.listPlayersNear(mob.getBlockPosition(), 24).stream()
+                        .filter(_ -> random.nextInt(16) == 0)
+                        .findFirst()
+                        .ifPresent(player -> transaction.teleportPlayer(player.playerId(), HOME.toBlockPosition()));
             default -> {}
         }
     }

@@ -36,8 +36,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The production servers of all five roles on one {@link Simulation}. */
@@ -53,6 +55,7 @@ public final class SimulatedCluster {
     private final Trace trace;
     private final FaultTimeline timeline = new FaultTimeline();
     private final List<GamePlugin> plugins = new ArrayList<>(List.of(new WildhearthPlugin(), new EscrowPlugin()));
+    private @Nullable IntFunction<GamePlugin> versionedPlugin;
     private final NodeContext adminContext;
 
     /** Includes nodes that have been removed from the topology. */
@@ -106,6 +109,11 @@ public final class SimulatedCluster {
     /** Applies to the workers that start from now on. */
     public void addPlugin(GamePlugin plugin) {
         plugins.add(plugin);
+    }
+
+    /** Like {@link #addPlugin}, for a plug-in that starts at version 0, and whose deployed versions are numbers. */
+    public void setVersionedPlugin(IntFunction<GamePlugin> pluginFactory) {
+        versionedPlugin = pluginFactory;
     }
 
     public void startNodes() {
@@ -246,7 +254,7 @@ public final class SimulatedCluster {
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
             case COMMITLOG -> assembly.createCommitLog(settings.commitLog(), settings.consensus());
             case CHUNKSTORE -> assembly.createChunkStore(settings.chunkStore(), rows);
-            case WORKER -> assembly.createWorker(settings.worker(), new RuleRegistry(plugins));
+            case WORKER -> createWorker(assembly);
             case GATEWAY -> {
                 Gateway gateway = assembly.createGateway(settings.gateway(), PlayerTransport::parseToken);
                 PlayerTransport.acceptPlayers(
@@ -255,6 +263,20 @@ public final class SimulatedCluster {
             }
             case ADMIN -> throw new IllegalArgumentException("role has no server: nodeId=" + context.nodeId());
         };
+    }
+
+    private Server createWorker(ServerAssembly assembly) {
+        IntFunction<GamePlugin> pluginFactory = versionedPlugin;
+        if (pluginFactory == null) {
+            return assembly.createWorker(settings.worker(), new RuleRegistry(plugins));
+        }
+        IntFunction<RuleRegistry> rulesFactory = versionNumber ->
+                new RuleRegistry(Stream.concat(plugins.stream(), Stream.of(pluginFactory.apply(versionNumber)))
+                        .toList());
+        return assembly.createWorker(
+                settings.worker(),
+                rulesFactory.apply(0),
+                version -> Optional.of(rulesFactory.apply(Integer.parseInt(version))));
     }
 
     private boolean isReplicated(@Nullable LogStatus status) {

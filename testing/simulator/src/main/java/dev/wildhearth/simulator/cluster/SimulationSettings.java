@@ -197,7 +197,7 @@ public record SimulationSettings(
                         limits.editBytes(),
                         limits.machineCount(),
                         limits.playerCostPerSecond(),
-                        selector.selectValue(List.of(limits.quotas(), new Quotas(155, 160, 1, 1)))));
+                        selector.selectValue(List.of(limits.quotas(), new Quotas(155, 160, 1, 1, 2, 1)))));
     }
 
     private static GatewaySettings createGatewaySettings(RoutingMode routing) {

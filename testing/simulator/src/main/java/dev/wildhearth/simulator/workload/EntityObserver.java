@@ -1,13 +1,24 @@
 package dev.wildhearth.simulator.workload;
 
 import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.EntityContainer;
 import dev.wildhearth.client.EntityView;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.VisibleEntity;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.limit.RequestLimits;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.Trace;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ItemStack;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /** One client's view of the {@link EntityPlugin}'s entities, which must never lose one that stays in range. */
@@ -16,6 +27,7 @@ final class EntityObserver implements ClientListener {
     private final Trace trace;
     private final Set<Long> shownIds = new HashSet<>();
     private final Set<Long> lostIds = new HashSet<>();
+    private final SequencedSet<Long> openedIds = new LinkedHashSet<>();
 
     EntityObserver(SimulatedCluster cluster) {
         view = new EntityView(cluster.getSimulation()::getNowNanos);
@@ -35,6 +47,50 @@ final class EntityObserver implements ClientListener {
             shownIds.stream().filter(id -> !view.getEntities().containsKey(id)).forEach(lostIds::add);
             shownIds.addAll(view.getEntities().keySet());
         }
+    }
+
+    void toggleContainer(PlayerClient client, long entityId) {
+        if (openedIds.remove(entityId)) {
+            client.getSdk().closeEntityContainer(entityId);
+            return;
+        }
+        if (openedIds.size() == RequestLimits.MAX_ENTITY_CONTAINERS) {
+            client.getSdk().closeEntityContainer(openedIds.removeFirst());
+        }
+        openedIds.add(entityId);
+        client.getSdk().openEntityContainer(entityId);
+    }
+
+    /** Requires that each entity is current, and that exactly the opened containers in reach show the stored items. */
+    void checkFinalView(PlayerClient client, StoredEntities stored) {
+        Position position = client.getSdk().getPosition().orElseThrow();
+        var actor = new Actor(
+                client.getPlayerId(),
+                new BlockPosition(position.getX(), position.getY(), position.getZ()),
+                PlayerTransport.listPermissions(client.getPlayerId()));
+        for (VisibleEntity entity : view.getEntities().values()) {
+            boolean isOpen = openedIds.contains(entity.id())
+                    && actor.canReach(entity.motion().computeEnd().toBlockPosition());
+            Optional<List<ItemStack>> expectedSlots =
+                    Optional.ofNullable(isOpen ? stored.slots().get(entity.id()) : null);
+            Optional<List<ItemStack>> actualSlots = view.findContainer(entity.id())
+                    .filter(EntityContainer::isOpen)
+                    .map(EntityObserver::listUsedSlots);
+            if (!actualSlots.equals(expectedSlots) || !view.isCurrent(entity.chunkId())) {
+                throw new AssertionError(
+                        "an entity is stale, or its container differs: client=%s entity=%s expected=%s actual=%s"
+                                .formatted(client, entity, expectedSlots, view.findContainer(entity.id())));
+            }
+            trace.addCount("checked.entity_container_count", isOpen ? 1 : 0);
+        }
+    }
+
+    private static List<ItemStack> listUsedSlots(EntityContainer container) {
+        return container.slots().reversed().stream()
+                .dropWhile(items -> items.getCount() == 0)
+                .map(items -> new ItemStack(items.getType(), items.getCount(), items.getUniqueId()))
+                .toList()
+                .reversed();
     }
 
     Map<Long, VisibleEntity> getEntities() {

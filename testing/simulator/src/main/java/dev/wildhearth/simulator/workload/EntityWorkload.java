@@ -28,6 +28,9 @@ import java.util.function.Supplier;
 /** The part of a {@link Workload} that uses the {@link EntityPlugin}. It draws from a random source of its own. */
 public final class EntityWorkload {
     private static final double SEED_PROBABILITY = 0.5;
+    private static final double BAN_PROBABILITY = 0.01;
+    private static final double DEPLOYMENT_PROBABILITY = 0.02;
+    private static final double CONTAINER_PROBABILITY = 0.3;
     private static final int MAX_TARGET_COUNT = 8;
 
     /** Longer than the longest motion. */
@@ -36,6 +39,7 @@ public final class EntityWorkload {
     private final SimulatedCluster cluster;
     private final Choices choices;
     private final boolean hasUndos;
+    private final EntityOperator operator;
     private final EntityPlugin plugin = new EntityPlugin();
 
     /** The entities that some player has seen, and has not seen removed. */
@@ -50,7 +54,8 @@ public final class EntityWorkload {
         this.hasUndos = hasUndos;
         this.cluster = cluster;
         this.choices = choices;
-        cluster.addPlugin(plugin);
+        cluster.setVersionedPlugin(plugin::createVersion);
+        operator = new EntityOperator(cluster, choices);
         cluster.getTrace().addCount("seeds_with_entities", 1);
     }
 
@@ -79,7 +84,8 @@ public final class EntityWorkload {
     /** Requires that no client has lost an entity that stayed at the center, and that each open one shows what is stored. */
     void checkViews() {
         cluster.getSimulation().runFor(ARRIVAL_TIME);
-        Map<Long, VisibleEntity> storedEntities = new StoredEntities(cluster).readEntitiesNearCenter();
+        StoredEntities stored = StoredEntities.readNearCenter(cluster);
+        Map<Long, VisibleEntity> storedEntities = stored.entities();
         observers.forEach((client, observer) -> {
             List<Long> lostIds = observer.getLostIds().stream()
                     .filter(id -> storedEntities.containsKey(id) && !travelerIds.contains(id))
@@ -104,8 +110,14 @@ public final class EntityWorkload {
                                     .formatted(client, expectedEntities, observer.getEntities()));
                 }
                 cluster.getTrace().addCount("checked.visible_entity_count", expectedEntities.size());
+                observer.checkFinalView(client, stored);
             }
         });
+    }
+
+    /** Faults and players must have stopped. */
+    public void finishOperations() {
+        operator.finishOperations();
     }
 
     public void stopMobs() {
@@ -121,6 +133,16 @@ public final class EntityWorkload {
                                 ? operations.subList(0, 2)
                                 : operations.subList(targets.size() < MAX_TARGET_COUNT ? 0 : 2, operations.size())),
                 _ -> {});
+        EntityObserver observer = observers.get(client);
+        if (observer != null && !targets.isEmpty() && choices.drawEvent(CONTAINER_PROBABILITY)) {
+            observer.toggleContainer(client, choices.drawElement(targets).entityId());
+        }
+        if (!client.isAdmin() && choices.drawEvent(BAN_PROBABILITY)) {
+            operator.banPlayer(client.getPlayerId());
+        }
+        if (choices.drawEvent(DEPLOYMENT_PROBABILITY)) {
+            operator.deployNextVersion();
+        }
     }
 
     /** Requires that a mob near {@code client} steps and crosses a border, and then stops the mobs. */
@@ -132,8 +154,12 @@ public final class EntityWorkload {
                 () -> {
                     client.get().getSdk().moveTo(Town.WORKING_POSITION);
                     if (!hasMob.get() && client.get().getSdk().getPendingEditCount() == 0) {
-                        submitCommand(
-                                client.get(), EntityPlugin.Operation.SPAWN_MOB, result -> hasMob.set(result.isSaved()));
+                        submitCommand(client.get(), EntityPlugin.Operation.SPAWN_MOB, result -> {
+                            hasMob.set(result.isSaved());
+                            if (result.reason().startsWith("quota exceeded")) {
+                                submitCommand(client.get(), EntityPlugin.Operation.REMOVE_NEAREST, _ -> {});
+                            }
+                        });
                     }
                     return hasMob.get()
                             && countSavedEdits("entity_step") > initialStepCount
@@ -161,6 +187,8 @@ public final class EntityWorkload {
                 }
             } else if (result.reason().startsWith("no entity:")) {
                 targets.remove(target);
+            } else if (result.reason().matches("quota exceeded: (player|chunk)Entities.*")) {
+                cluster.getTrace().addCount("refused.entity_quota", 1);
             } else if (result.reason().contains("feature=entities")) {
                 cluster.getTrace().addCount("refused.entity_before_finalization", 1);
             } else if (result.reason().matches("(rule failed|items are not conserved|entity exists twice).*")) {

@@ -91,6 +91,7 @@ public final class Workload {
 
     /** Requires that every edit gets an outcome, every player can save an edit on all chunks, and machines step. */
     public void checkProgress() {
+        entities.ifPresent(EntityWorkload::finishOperations);
         waitUntilResolved();
         var savedClients = new HashSet<PlayerClient>();
         Map<String, Long> initialStepCounts =
@@ -227,6 +228,7 @@ public final class Workload {
         } else {
             client = new PlayerClient(cluster, history, playerId, settings, followsRedirects);
         }
+        entities.ifPresent(_ -> client.expectBan());
         choices.drawSubset(Town.CHESTS).forEach(client.getSdk()::openContainer);
         clients.add(client);
     }

@@ -25,6 +25,7 @@ import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
@@ -162,6 +163,68 @@ class EntitySchedulingTest {
         world.mobRule = (_, _) -> {};
         assertThat(world.readEntities()).hasSize(40);
         world.assertEntityInvariantsHold();
+    }
+
+    @Test
+    void leavesAChunksLeaseWithItsOwnerAfterOtherWorkersHaveSetOneMotionThere() {
+        world.mobRule = (mob, transaction) -> {
+            if (!mob.isMoving()) {
+                mob.moveTo(createPosition(mob.getPosition().x() < 80 * 256 ? 84 : 76), 2 + mob.getId() % 5);
+            }
+        };
+        script.saveEdit(
+                ADMIN_ID,
+                transaction -> IntStream.range(0, 40).forEach(_ -> transaction.spawnEntity(MOB, createPosition(76))));
+        long cartId = world.createCart(76, 0);
+        PlayerClient visitor = world.startVisitor(VISITOR_ID, 80);
+        cluster.runMillis(3000);
+        for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
+            double x = workerIndex % 2 == 0 ? 84 : 76;
+            script.runOnWorker(
+                    workerIndex,
+                    visitor,
+                    transaction -> transaction.getEntity(cartId, createHint(76)).moveTo(createPosition(x), 20));
+            cluster.runMillis(1000);
+        }
+        long initialCount = cluster.servers.sumMetric("worker_lease_grants_total");
+        cluster.runMillis(5000);
+        assertThat(cluster.servers.sumMetric("worker_lease_grants_total")).isEqualTo(initialCount);
+    }
+
+    @Test
+    void startsFewLoadsWhileStoresStallAndStepsEveryMobAfterwards() {
+        var steppedIds = new HashSet<Long>();
+        world.mobRule = (mob, _) -> steppedIds.add(mob.getId());
+        List<BlockPosition> centers = IntStream.range(0, 24)
+                .mapToObj(index -> new BlockPosition(40 + 80 * (index % 12), EntityWorld.Y, 200 + 80 * (index / 12)))
+                .toList();
+        centers.forEach(center -> script.saveEdit(
+                ADMIN_ID,
+                transaction -> IntStream.range(0, 25)
+                        .forEach(index -> transaction.spawnEntity(
+                                MOB,
+                                EntityPosition.ofBlock(center)
+                                        .addBlocks(index % 5 * 16 - 32, 0, index / 5 * 16 - 32)))));
+        cluster.restartAfterPowerLoss();
+        List<PlayerClient> visitors = IntStream.range(0, centers.size())
+                .mapToObj(index -> cluster.logIn(100 + index))
+                .toList();
+        cluster.runMillis(3000);
+
+        List<ClusterNode> stores = cluster.servers.getNodes(Role.CHUNKSTORE);
+        stores.forEach(ClusterNode::pauseProcess);
+        long initialCount = cluster.servers.sumMetric("worker_lease_grants_total");
+        for (int index = 0; index < centers.size(); index++) {
+            BlockPosition center = centers.get(index);
+            visitors.get(index).getSdk().moveTo(Actions.createPosition(center.x(), center.y(), center.z()));
+        }
+        cluster.runMillis(1500);
+        assertThat(cluster.servers.sumMetric("worker_lease_grants_total") - initialCount)
+                .as("loads started during the stall; 600 fell due")
+                .isBetween(1L, 3L * 64 + centers.size());
+        stores.forEach(ClusterNode::ensureRunning);
+        // Of each 25 mobs, 13 are within 32 blocks.
+        cluster.waitUntil(() -> steppedIds.size() == 13 * centers.size());
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Conflict;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,7 +108,7 @@ class EntityUndoTest {
 
         script.operator.revertEdits(script.selectPlayer(OWNER_ID));
         assertThat(script.revertThief().conflicts()).isEmpty();
-        assertThat(world.readOnlyEntity())
+        assertThat(readParkedCart())
                 .returns(6, cart -> cart.chunkId().getChunkX())
                 .returns(9L, EntityWorld.StoredEntity::goldCount);
     }
@@ -148,20 +149,110 @@ class EntityUndoTest {
     }
 
     @Test
-    void losesNoItemOfATheftFromACartThatHasLeftItsChunk() {
+    void returnsStolenItemsToACartThatIsStillMoving() {
+        long cartId = world.createCart(100, 9);
+        script.startSelection();
+        script.saveEdit(
+                THIEF_ID,
+                transaction -> transaction
+                        .getEntity(cartId, createHint(100))
+                        .getContainer()
+                        .moveItems(ItemStack.of(GOLD, 4), transaction.getActorInventory()));
+        driveCart(cartId, 100);
+        UndoReport preview = script.operator.previewEdits(script.selectPlayer(THIEF_ID));
+        UndoReport report = script.revertThief();
+        assertThat(report.conflicts()).isEmpty();
+        assertThat(report.changes()).isEqualTo(preview.changes());
+        assertThat(readParkedCart().goldCount()).isEqualTo(9);
+        assertThat(script.countItems(THIEF_ID, GOLD)).isZero();
+    }
+
+    @Test
+    void followsStolenItemsThroughMoreCrossingsThanAClaimHasHops() {
+        BlockPosition chest = script.createChest(5, GOLD, 9);
+        long cartId = world.createCart(100, 2);
+        script.startSelection();
+        script.withdrawItems(THIEF_ID, chest, GOLD, 9);
+        script.giveGold(THIEF_ID, HOLDER_ID, 9);
+        script.saveEdit(
+                HOLDER_ID,
+                transaction -> transaction
+                        .getActorInventory()
+                        .moveItems(
+                                ItemStack.of(GOLD, 9),
+                                transaction.getEntity(cartId, createHint(100)).getContainer()));
+        driveCart(cartId, 100);
+        assertThat(script.revertThief().recoveries())
+                .containsExactly(new UndoReport.Recovery("entity(" + cartId + ")", GOLD, 0, 9));
+        assertThat(script.countItems(chest, GOLD)).isEqualTo(9);
+        assertThat(script.revertThief().previouslyRevertedEditCount()).isEqualTo(1);
+        assertThat(readParkedCart().goldCount()).isEqualTo(2);
+    }
+
+    @Test
+    void revertsDataInAnotherChunkUnlessItWasWrittenThereEvenWithAnEqualValue() {
+        List<Long> cartIds = List.of(world.createCart(100, 0), world.createCart(101, 0));
+        script.startSelection();
+        cartIds.forEach(cartId -> writeName(THIEF_ID, cartId, 100));
+        script.saveEdit(
+                OWNER_ID,
+                transaction -> cartIds.forEach(
+                        cartId -> transaction.getEntity(cartId, createHint(100)).teleportTo(createPosition(700))));
+        writeName(OWNER_ID, cartIds.getLast(), 700);
+        assertThat(script.revertThief().conflicts())
+                .extracting(UndoReport.ConflictTotal::location)
+                .containsExactly("entity(" + cartIds.getLast() + ")");
+        assertThat(cartIds.stream().map(cartId -> readName(cartId, 700))).containsExactly(7, 8);
+    }
+
+    @Test
+    void keepsAWriteThatAPlayerMakesInAnotherChunkWhileTheCommandRuns() {
+        long cartId = world.createCart(100, 0);
+        script.startSelection();
+        writeName(THIEF_ID, cartId, 100);
+        script.saveEdit(
+                OWNER_ID,
+                transaction -> transaction.getEntity(cartId, createHint(100)).teleportTo(createPosition(700)));
+        UndoReport report = script.operator.revertEditsAround(
+                script.selectPlayer(THIEF_ID), () -> writeName(OWNER_ID, cartId, 700));
+        assertThat(report.conflicts())
+                .extracting(UndoReport.ConflictTotal::kind)
+                .containsExactly(Conflict.Kind.CHANGED_SINCE);
+        assertThat(readName(cartId, 700)).isEqualTo(8);
+    }
+
+    @Test
+    void returnsACartThatAThiefHasEmptiedAndPushedAwayInOneEdit() {
         long cartId = world.createCart(100, 9);
         script.startSelection();
         script.saveEdit(THIEF_ID, transaction -> {
             Entity cart = transaction.getEntity(cartId, createHint(100));
             cart.getContainer().moveItems(ItemStack.of(GOLD, 4), transaction.getActorInventory());
-            cart.moveTo(createPosition(120), 20);
+            cart.teleportTo(createPosition(200));
+            cart.getContainer().moveItems(ItemStack.of(GOLD, 3), transaction.getActorInventory());
+            cart.moveTo(createPosition(400), 100);
         });
-        world.cluster.runMillis(2000);
-        assertThat(script.revertThief().conflicts())
-                .extracting(UndoReport.ConflictTotal::kind)
-                .containsExactly(Conflict.Kind.NO_ROOM);
-        assertThat(world.readOnlyEntity().goldCount()).isEqualTo(5);
-        assertThat(script.countItems(THIEF_ID, GOLD)).isEqualTo(4);
+        world.cluster.runMillis(3000);
+        assertThat(script.revertThief().conflicts()).isEmpty();
+        assertThat(readParkedCart())
+                .returns(9L, EntityWorld.StoredEntity::goldCount)
+                .returns(createHint(100).getChunkId(), EntityWorld.StoredEntity::chunkId);
+    }
+
+    @Test
+    void restoresACartThatOneEditHasMovedAndDestroyed() {
+        long cartId = world.createCart(100, 9);
+        script.startSelection();
+        script.saveEdit(THIEF_ID, transaction -> {
+            Entity cart = transaction.getEntity(cartId, createHint(100));
+            cart.moveTo(createPosition(110), 1);
+            cart.teleportTo(createPosition(300));
+            transaction.removeEntity(cart).forEach(transaction::declareDestroyed);
+        });
+        assertThat(script.revertThief().conflicts()).isEmpty();
+        assertThat(readParkedCart())
+                .returns(9L, EntityWorld.StoredEntity::goldCount)
+                .returns(createHint(100).getChunkId(), EntityWorld.StoredEntity::chunkId);
     }
 
     @Test
@@ -200,9 +291,41 @@ class EntityUndoTest {
                         .revertEdits(script.selectChunk(createHint(100)))
                         .conflicts())
                 .isEmpty();
-        assertThat(world.readOnlyEntity())
+        assertThat(readParkedCart())
                 .returns(6, cart -> cart.chunkId().getChunkX())
                 .returns(cartId, cart -> cart.state().id());
+    }
+
+    /** Returns after 25 crossings, with 21 to go. */
+    private void driveCart(long cartId, int x) {
+        script.saveEdit(
+                OWNER_ID,
+                transaction -> transaction
+                        .getEntity(cartId, createHint(x))
+                        .followPath(
+                                Stream.of(250, 500, 750)
+                                        .map(offset -> createPosition(x + offset))
+                                        .toList(),
+                                100));
+        world.cluster.runMillis(4000);
+    }
+
+    /** The chunks are read one after the other, so no crossing may be pending. */
+    private EntityWorld.StoredEntity readParkedCart() {
+        world.cluster.runMillis(4000);
+        return world.readOnlyEntity();
+    }
+
+    private void writeName(long playerId, long cartId, int x) {
+        script.saveEdit(
+                playerId,
+                transaction ->
+                        transaction.getEntity(cartId, createHint(x)).getData().setValue("name", new byte[] {8}));
+    }
+
+    private int readName(long cartId, int x) {
+        return script.<Byte>runQuery(transaction ->
+                transaction.getEntity(cartId, createHint(x)).getData().getValue("name")[0]);
     }
 
     private byte[] readEntityTotal(long playerId) {

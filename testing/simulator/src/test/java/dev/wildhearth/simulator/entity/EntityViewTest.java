@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.api.Entity;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.EntityContainer;
 import dev.wildhearth.client.EntityView;
+import dev.wildhearth.client.PartStatus;
 import dev.wildhearth.client.VisibleEntity;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.ServerFrame;
@@ -18,8 +21,12 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +35,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The viewer stands at x = 128, where two areas meet. */
 class EntityViewTest {
@@ -38,6 +47,7 @@ class EntityViewTest {
     private final TestCluster cluster = world.cluster;
     private final EntityView view = new EntityView(cluster.simulation::getNowNanos);
     private final List<Runnable> frameChecks = new ArrayList<>();
+    private final PlayerClient depositor = cluster.startClient(4, 1);
     private long entityBytes;
     private final PlayerClient viewer =
             cluster.startClient(VIEWER_ID, ClientSettings.DEFAULTS.withViewRadiusChunks(2), view, new ClientListener() {
@@ -100,10 +110,7 @@ class EntityViewTest {
         long dropId = world.createCart(127, 9);
         cluster.waitUntil(() -> view.getEntities().containsKey(dropId));
         var totals = new HashSet<Integer>();
-        frameChecks.add(() -> totals.add(9 * view.getEntities().size()
-                + viewer.getView().getInventory().stream()
-                        .mapToInt(Items::getCount)
-                        .sum()));
+        frameChecks.add(() -> totals.add(9 * view.getEntities().size() + countInventoryItems()));
         script.saveEdit(
                 ADMIN_ID,
                 transaction -> transaction
@@ -113,6 +120,116 @@ class EntityViewTest {
         assertThat(view.getEntities()).isEmpty();
         assertThat(totals).containsExactly(9);
         assertThat(script.countItems(VIEWER_ID, GOLD)).isEqualTo(9);
+    }
+
+    @Test
+    void keepsAContainerOpenThroughCrossingsAndShowsEachDepositWhole() {
+        long cartId = world.createCart(100, 0);
+        script.grantItems(VIEWER_ID, GOLD, 20);
+        viewer.getSdk().openEntityContainer(cartId);
+        cluster.waitUntil(() -> countItems(view, cartId) == 0);
+        var totals = new HashSet<Integer>();
+        frameChecks.add(() -> totals.add(countItems(view, cartId) + countInventoryItems()));
+        script.saveEdit(
+                ADMIN_ID,
+                transaction -> transaction.getEntity(cartId, createHint(100)).moveTo(createPosition(170), 20));
+        for (int count = 0; count < 20; count++) {
+            moveGold(cartId, 1);
+            cluster.runMillis(200);
+        }
+        assertThat(totals).containsExactly(20);
+        assertThat(world.countEdits("entity_crossing", "saved")).isEqualTo(4);
+        frameChecks.clear();
+
+        viewer.getSdk().reconnect();
+        cluster.runMillis(1000);
+        assertThat(countItems(view, cartId)).isEqualTo(20);
+        viewer.getSdk().closeEntityContainer(cartId);
+        cluster.runMillis(200);
+        assertThat(view.findContainer(cartId).orElseThrow().isOpen()).isFalse();
+    }
+
+    @Test
+    void showsAContainerOnlyWhileItIsInReachAndNotAnotherPlayers() {
+        var playerView = new EntityView(cluster.simulation::getNowNanos);
+        PlayerClient player = cluster.startClient(
+                ScriptedWorld.CUSTOMER_ID + 1, ClientSettings.DEFAULTS.withViewRadiusChunks(2), playerView);
+        cluster.waitUntil(player.getSdk()::isConnected);
+        world.moveVisitor(player, 120);
+        long cartId = world.createCart(98, 9);
+        player.getSdk().openEntityContainer(cartId);
+        cluster.runMillis(500);
+        assertThat(findCloseReason(playerView, cartId)).isEqualTo("the container is out of reach");
+
+        script.saveEdit(
+                ADMIN_ID,
+                transaction -> transaction.getEntity(cartId, createHint(98)).moveTo(createPosition(142), 11));
+        cluster.runMillis(2000);
+        assertThat(countItems(playerView, cartId)).isEqualTo(9);
+        cluster.runMillis(2500);
+        assertThat(findCloseReason(playerView, cartId)).isEqualTo("the container is out of reach");
+        world.moveVisitor(player, 140);
+        assertThat(countItems(playerView, cartId)).isEqualTo(9);
+
+        script.saveEdit(
+                ADMIN_ID,
+                transaction -> transaction
+                        .getEntity(cartId, createHint(142))
+                        .getContainer()
+                        .setSpec(new ContainerSpec(4, 64, ScriptedWorld.OWNER_ID)));
+        cluster.runMillis(200);
+        assertThat(findCloseReason(playerView, cartId)).isEqualTo("another player owns the container");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAChunkAsStaleWhileItsEntitiesLackAnEditThatTheInventoryShows(boolean isSocketFull) {
+        long cartId = world.createCart(127, 0);
+        ResourceId chunkId = createHint(127).getChunkId();
+        script.grantItems(VIEWER_ID, GOLD, 20);
+        viewer.getSdk().openEntityContainer(cartId);
+        cluster.waitUntil(() -> countItems(view, cartId) == 0 && view.isCurrent(chunkId));
+        var currentTotals = new HashSet<Integer>();
+        var statuses = new HashSet<Boolean>();
+        frameChecks.add(() -> {
+            statuses.add(view.isCurrent(chunkId));
+            if (view.isCurrent(chunkId) && viewer.getView().getInventoryStatus() == PartStatus.CURRENT) {
+                currentTotals.add(countItems(view, cartId) + countInventoryItems());
+            }
+        });
+        for (ClusterNode store : cluster.servers.getNodes(Role.CHUNKSTORE)) {
+            Fault lag = cluster.links.blockOneWay(
+                    isSocketFull ? List.of() : List.of(store.getId()), cluster.servers.getNodeIds(Role.GATEWAY));
+            cluster.servers.setSocketBacklog(viewer.getHostId(), isSocketFull ? 100 << 10 : 0);
+            for (int count = 0; count < 5; count++) {
+                moveGold(cartId, 1);
+                cluster.runMillis(300);
+            }
+            lag.reversal().run();
+            cluster.servers.setSocketBacklog(viewer.getHostId(), 0);
+            cluster.runMillis(2000);
+            assertThat(view.isCurrent(chunkId)).isTrue();
+        }
+        assertThat(statuses).containsExactlyInAnyOrder(true, false);
+        assertThat(currentTotals).containsExactly(20);
+    }
+
+    @Test
+    void sendsNoEntityToAClientWithoutTheFeature() {
+        var entityFrames = new ArrayList<ServerFrame>();
+        PlayerClient client = cluster.startClient(3, ClientSettings.DEFAULTS, new ClientListener() {
+            @Override
+            public void onFrame(ServerFrame frame, int frameBytes) {
+                if (frame.hasEntityUpdates()) {
+                    entityFrames.add(frame);
+                }
+            }
+        });
+        cluster.waitUntil(client.getSdk()::isConnected);
+        world.moveVisitor(client, 128);
+        startMobs(5, 125, 131, 8);
+        cluster.runMillis(2000);
+        assertThat(entityFrames).isEmpty();
     }
 
     @Test
@@ -151,6 +268,40 @@ class EntityViewTest {
         entityBytes = 0;
         cluster.runMillis(10_000);
         assertThat(entityBytes / 10).isBetween(500L, 10_000L);
+    }
+
+    /** The edit's author is on the other gateway, so the viewer's gets its deltas only from the stores. */
+    private void moveGold(long cartId, int count) {
+        BlockPosition hint =
+                TestCluster.toBlockPosition(view.getEntities().get(cartId).computeHint(view.estimateTick()));
+        EditResult result = script.runOnWorker(
+                0,
+                depositor,
+                transaction -> transaction
+                        .getInventory(VIEWER_ID)
+                        .moveItems(
+                                ItemStack.of(GOLD, count),
+                                transaction.getEntity(cartId, hint).getContainer()));
+        assertThat(result.reason()).isEmpty();
+    }
+
+    private int countInventoryItems() {
+        return viewer.getView().getInventory().stream()
+                .mapToInt(Items::getCount)
+                .sum();
+    }
+
+    /** Returns -1 unless the container is open. */
+    private static int countItems(EntityView entities, long entityId) {
+        return entities.findContainer(entityId)
+                .filter(EntityContainer::isOpen)
+                .map(container ->
+                        container.slots().stream().mapToInt(Items::getCount).sum())
+                .orElse(-1);
+    }
+
+    private static String findCloseReason(EntityView entities, long entityId) {
+        return entities.findContainer(entityId).orElseThrow().closeReason();
     }
 
     private void startMobs(int mobCount, double minX, double maxX, double blocksPerSecond) {

@@ -18,7 +18,6 @@ import dev.wildhearth.simulator.workload.EntityWorkload;
 import dev.wildhearth.simulator.workload.Workload;
 import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoSelection;
-import dev.wildhearth.world.ResourceDelta;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +36,8 @@ class EntityUndoFaultTest {
                             EscrowPlugin.ACTION_ID,
                             EntityPlugin.ACTION_ID,
                             EntityPlugin.MOB_RULE_ID,
-                            ResourceDelta.Cause.CROSSING_RULE_ID))
+                            EntityPlugin.LOGIN_RULE_ID,
+                            EntityPlugin.LOGOUT_RULE_ID))
             .boxed()
             .toList();
     private static final List<Long> PLAYER_IDS = LongStream.rangeClosed(1, 10)
@@ -59,7 +59,9 @@ class EntityUndoFaultTest {
             run.faults.startFaults();
             run.attemptUndo(selection);
             run.stopFaults();
-            assertThat(run.operator.revertEdits(selection).conflicts()).isEmpty();
+            // A mob's own step, or a vetoed crossing, has replaced these motions.
+            assertThat(run.operator.revertEdits(selection).conflicts())
+                    .allMatch(conflict -> conflict.location().endsWith(" motion"));
             assertThat(run.readContents()).isEqualTo(expectedContents);
             run.assertInvariantsHold();
         }
@@ -81,14 +83,14 @@ class EntityUndoFaultTest {
                             case 0 -> UndoSelection.ofPlayers(List.of(choices.drawElement(PLAYER_IDS.subList(0, 3))));
                             case 1 ->
                                 UndoSelection.ofAuthors(
-                                        List.of(),
-                                        List.of(EntityPlugin.ACTION_ID, ResourceDelta.Cause.CROSSING_RULE_ID));
+                                        List.of(), List.of(EntityPlugin.ACTION_ID, EntityPlugin.LOGOUT_RULE_ID));
                             default -> UndoSelection.ofArea(new ChunkRectangle(center, center - 1, 1, 2));
                         });
                 run.attemptUndo(selections.getLast());
             }
             run.stopFaults();
             run.workload.stopPlayers();
+            run.entities.finishOperations();
             // An interrupted undo leaves its pauses.
             selections.forEach(run.operator::revertEdits);
             run.entities.stopMobs();

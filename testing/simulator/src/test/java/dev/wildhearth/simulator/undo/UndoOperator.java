@@ -4,6 +4,7 @@ import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.Chunk;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,16 +30,36 @@ public final class UndoOperator {
 
     final UndoClients clients;
 
+    private Runnable beforeWait = () -> {};
+
     public UndoOperator(SimulatedCluster cluster) {
-        clients = new UndoClients(
-                cluster.startClientHost(),
-                cluster.getSettings().world(),
-                result -> cluster.getSimulation().waitUntil(result::isDone, Duration.ofMinutes(5)));
+        clients =
+                new UndoClients(cluster.startClientHost(), cluster.getSettings().world(), result -> {
+                    beforeWait.run();
+                    cluster.getSimulation().waitUntil(result::isDone, Duration.ofMinutes(5));
+                });
         undo = new Undo(clients);
     }
 
     public UndoReport revertEdits(UndoSelection selection) {
         return undo.revertEdits(selection, _ -> {});
+    }
+
+    /** Runs {@code action} once, after the command has begun to read the later changes of the selected edits. */
+    public UndoReport revertEditsAround(UndoSelection selection, Runnable action) {
+        var hasTraced = new AtomicBoolean();
+        beforeWait = () -> {
+            if (hasTraced.get()) {
+                beforeWait = () -> {};
+                action.run();
+            }
+        };
+        return undo.revertEdits(
+                selection, progress -> hasTraced.compareAndSet(false, progress.phase() == UndoProgress.Phase.TRACING));
+    }
+
+    public UndoReport previewEdits(UndoSelection selection) {
+        return undo.previewEdits(selection, _ -> {});
     }
 
     public Resource readResource(ResourceId resourceId) {
