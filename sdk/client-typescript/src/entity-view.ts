@@ -1,4 +1,10 @@
-import type { EntityContainerUpdate, EntityMotion, Items, EntityUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
+import type {
+  EntityContainerUpdate,
+  EntityMotion,
+  Items,
+  EntityUpdate,
+  ServerFrame,
+} from "./generated/wildhearth/player_pb.js";
 import { CHUNK_SIDE } from "./terrain.js";
 import type { Position } from "./world-view.js";
 
@@ -49,7 +55,9 @@ export function computeMotionPosition(motion: EntityMotion, tick: number): Posit
 }
 
 function listChunkKeys(coordinates: number[]): string[] {
-  return Array.from({ length: coordinates.length / 2 }, (_, index) => coordinates.slice(2 * index, 2 * index + 2).join());
+  return Array.from({ length: coordinates.length / 2 }, (_, index) =>
+    coordinates.slice(2 * index, 2 * index + 2).join(),
+  );
 }
 
 /** The entities near the player. */
@@ -124,7 +132,10 @@ export class EntityView {
   private applyContainerUpdate(update: EntityContainerUpdate): void {
     const { entityId, closeReason } = update;
     const previous = update.isSnapshot || closeReason ? undefined : this.containersById.get(entityId);
-    const slots = Array.from({ length: previous?.slots.length ?? update.slotCount }, (_, index) => previous?.slots[index]);
+    const slots = Array.from(
+      { length: previous?.slots.length ?? update.slotCount },
+      (_, index) => previous?.slots[index],
+    );
     for (const { index, items } of update.slots) slots[index] = items;
     this.containersById.set(entityId, { slots, stackLimit: previous?.stackLimit ?? update.stackLimit, closeReason });
   }

@@ -571,7 +571,8 @@ export class PlayerClient {
     this.sendQueries();
     if (this.pose && !this.isPoseSent) this.sendFrame({ pose: this.pose });
     this.isPoseSent = true;
-    if (!this.areEntityContainersSent) this.sendFrame({ entityContainers: { entityIds: [...this.containerEntityIds] } });
+    if (!this.areEntityContainersSent)
+      this.sendFrame({ entityContainers: { entityIds: [...this.containerEntityIds] } });
     this.areEntityContainersSent = true;
     while (this.unsentCloses.length > 0) {
       // No open may overtake a close.

@@ -63,11 +63,18 @@ test("a container follows its entity, and a reconnection makes every chunk stale
   const view = new EntityView();
   const gold = { type: 5, count: 2 };
   const snapshot = { entityId: 7n, isSnapshot: true, slotCount: 3, stackLimit: 64, slots: [{ index: 0, items: gold }] };
-  applyFrame(view, { entityUpdates: { updates: [createUpdate(7n)], containers: [snapshot], currentChunks: [0, 0, 1, 0] } });
+  applyFrame(view, {
+    entityUpdates: { updates: [createUpdate(7n)], containers: [snapshot], currentChunks: [0, 0, 1, 0] },
+  });
   const move = { entityId: 7n, slots: [{ index: 0 }, { index: 2, items: gold }] };
-  applyFrame(view, { entityUpdates: { updates: [{ entityId: 7n, chunkX: 1 }], containers: [move], staleChunks: [0, 0] } });
+  applyFrame(view, {
+    entityUpdates: { updates: [{ entityId: 7n, chunkX: 1 }], containers: [move], staleChunks: [0, 0] },
+  });
   const container = view.containers.get(7n);
-  assert.deepEqual(container?.slots.map((items) => items?.count), [undefined, undefined, 2]);
+  assert.deepEqual(
+    container?.slots.map((items) => items?.count),
+    [undefined, undefined, 2],
+  );
   assert.equal(container.stackLimit, 64);
   assert.deepEqual([view.isCurrent(0, 0), view.isCurrent(1, 0)], [false, true]);
 

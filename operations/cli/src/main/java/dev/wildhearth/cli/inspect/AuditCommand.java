@@ -5,8 +5,11 @@ import dev.wildhearth.cli.ThrottledPrinter;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.codec.ClusterVersionException;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -90,6 +93,9 @@ public final class AuditCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (Cluster cluster = directoryOption.openCluster()) {
             AdminSession session = AdminSession.open(cluster);
+            if (entity != null) {
+                requireEntities(session);
+            }
             AuditQuery query = AuditQuery.ALL
                     .withTimeRange(startTime.toEpochMilli(), endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli())
                     .withFilter(DeltaFilter.ALL
@@ -104,6 +110,15 @@ public final class AuditCommand implements Callable<Integer> {
                     directoryOption.getOutput());
         }
         return CommandLine.ExitCode.OK;
+    }
+
+    /** Stores of the previous release would misread the filter. A command learns the version from its first reply. */
+    private static void requireEntities(AdminSession session) {
+        var _ = session.fetchLogStatus();
+        if (session.getClusterVersion() < EntityState.CLUSTER_VERSION) {
+            throw new ClusterException(ClusterVersionException.formatMessage(
+                    "entities", EntityState.CLUSTER_VERSION, session.getClusterVersion()));
+        }
     }
 
     private void printResult(AuditSearch.Result result, PrintWriter output) throws IOException {

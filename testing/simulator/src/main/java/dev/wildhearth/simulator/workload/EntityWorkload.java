@@ -30,7 +30,7 @@ public final class EntityWorkload {
     private static final double SEED_PROBABILITY = 0.5;
     private static final double BAN_PROBABILITY = 0.01;
     private static final double DEPLOYMENT_PROBABILITY = 0.02;
-    private static final double CONTAINER_PROBABILITY = 0.3;
+    private static final double CONTAINER_PROBABILITY = 0.8;
     private static final int MAX_TARGET_COUNT = 8;
 
     /** Longer than the longest motion. */
@@ -134,8 +134,10 @@ public final class EntityWorkload {
                                 : operations.subList(targets.size() < MAX_TARGET_COUNT ? 0 : 2, operations.size())),
                 _ -> {});
         EntityObserver observer = observers.get(client);
-        if (observer != null && !targets.isEmpty() && choices.drawEvent(CONTAINER_PROBABILITY)) {
-            observer.toggleContainer(client, choices.drawElement(targets).entityId());
+        if (observer != null && !observer.getEntities().isEmpty() && choices.drawEvent(CONTAINER_PROBABILITY)) {
+            observer.toggleContainer(
+                    client,
+                    choices.drawElement(List.copyOf(observer.getEntities().keySet())));
         }
         if (!client.isAdmin() && choices.drawEvent(BAN_PROBABILITY)) {
             operator.banPlayer(client.getPlayerId());

@@ -197,19 +197,19 @@ class EntityViewTest {
                 currentTotals.add(countItems(view, cartId) + countInventoryItems());
             }
         });
-        for (ClusterNode store : cluster.servers.getNodes(Role.CHUNKSTORE)) {
-            Fault lag = cluster.links.blockOneWay(
-                    isSocketFull ? List.of() : List.of(store.getId()), cluster.servers.getNodeIds(Role.GATEWAY));
-            cluster.servers.setSocketBacklog(viewer.getHostId(), isSocketFull ? 100 << 10 : 0);
-            for (int count = 0; count < 5; count++) {
-                moveGold(cartId, 1);
-                cluster.runMillis(300);
-            }
-            lag.reversal().run();
-            cluster.servers.setSocketBacklog(viewer.getHostId(), 0);
-            cluster.runMillis(2000);
-            assertThat(view.isCurrent(chunkId)).isTrue();
+        Fault lag = cluster.links.blockOneWay(
+                isSocketFull ? List.of() : cluster.listInitialStores(chunkId),
+                cluster.servers.getNodeIds(Role.GATEWAY));
+        cluster.servers.setSocketBacklog(viewer.getHostId(), isSocketFull ? 100 << 10 : 0);
+        for (int count = 0; count < 5; count++) {
+            moveGold(cartId, 1);
+            // Its reply tells the gateway of the log's position.
+            script.runOnWorker(0, viewer, _ -> {});
+            cluster.runMillis(300);
         }
+        lag.reversal().run();
+        cluster.servers.setSocketBacklog(viewer.getHostId(), 0);
+        cluster.waitUntil(() -> view.isCurrent(chunkId) && countItems(view, cartId) == 5);
         assertThat(statuses).containsExactlyInAnyOrder(true, false);
         assertThat(currentTotals).containsExactly(20);
     }

@@ -25,12 +25,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** An installation of one release, whose commands run as separate processes. */
-record Build(String classPath) {
+public record Build(String classPath) {
     private static final Path RELEASED_JARS = Path.of("src/test/resources/released/jars.zip");
     private static final String RANGE_RESOURCE = "dev/wildhearth/runtime/release.properties";
 
     /** Returns the jars that {@code testing/freeze-release.sh} has saved, with this build's third-party libraries. */
-    static Optional<Build> findPreviousRelease(Path directory) {
+    public static Optional<Build> findPreviousRelease(Path directory) {
         return Optional.of(RELEASED_JARS)
                 .filter(Files::exists)
                 .map(jars ->
@@ -54,7 +54,8 @@ record Build(String classPath) {
     }
 
     /** Returns this process's classes with another range of cluster versions. */
-    static Build createWithRange(Path directory, int minClusterVersion, int maxClusterVersion) throws IOException {
+    public static Build createWithRange(Path directory, int minClusterVersion, int maxClusterVersion)
+            throws IOException {
         Path jar = Files.createDirectories(directory).resolve("release.jar");
         try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
             output.putNextEntry(new JarEntry(RANGE_RESOURCE));
@@ -66,7 +67,7 @@ record Build(String classPath) {
     }
 
     /** Runs the space-separated {@code command} with {@code --dir root}. */
-    CommandResult runCommand(Path root, String command, Object... extraArguments) {
+    public CommandResult runCommand(Path root, String command, Object... extraArguments) {
         Path outputFile = createOutputFile(root);
         return waitForResult(startCommand(root, outputFile, command, extraArguments), outputFile);
     }
