@@ -40,11 +40,6 @@ final class EntityLocator {
         final Map<ResourceId, Presence> presences = new TreeMap<>();
 
         long lastPosition;
-        long readPosition;
-
-        Trail(long readPosition) {
-            this.readPosition = readPosition;
-        }
 
         Optional<Map.Entry<ResourceId, Presence>> findLastChunk() {
             return presences.entrySet().stream().max(Map.Entry.comparingByValue());
@@ -54,33 +49,23 @@ final class EntityLocator {
     private final Map<ResourceId, Trail> trails = new HashMap<>();
     private final long startPosition;
 
+    /** The trails are known up to this position. */
+    private long readPosition;
+
     /** Each entity that is asked for must have a change at {@code startPosition} or later. */
     EntityLocator(long startPosition) {
         this.startPosition = startPosition;
+        readPosition = startPosition - 1;
     }
 
-    /** Reads the history of {@code entityIds} up to the end of {@code history}. */
+    /** Reads the history of {@code entityIds}, and of all earlier ones, up to the end of {@code history}. */
     void locateEntities(History history, Collection<ResourceId> entityIds) {
-        entityIds.forEach(entityId -> trails.computeIfAbsent(entityId, _ -> new Trail(startPosition - 1)));
-        entityIds.stream()
-                .collect(Collectors.groupingBy(
-                        entityId -> getTrail(entityId).readPosition, TreeMap::new, Collectors.toSet()))
-                .headMap(history.endPosition())
-                .forEach((readPosition, ids) -> {
-                    AuditQuery query = AuditQuery.ofPositions(readPosition, history.endPosition())
-                            .withFilter(DeltaFilter.ALL.withResources(ids));
-                    history.scanRange(
-                            query,
-                            UndoProgress.Phase.TRACING,
-                            (editId, delta) -> delta.mutations().stream()
-                                    .map(EntityMutations::findEntityId)
-                                    .filter(entityId -> entityId != EntityMutations.NO_ID)
-                                    .distinct()
-                                    .map(ResourceId::ofEntity)
-                                    .filter(ids::contains)
-                                    .forEach(entityId -> addDelta(entityId, editId, delta)));
-                    ids.forEach(entityId -> getTrail(entityId).readPosition = history.endPosition());
-                });
+        Set<ResourceId> newIds =
+                entityIds.stream().filter(id -> !trails.containsKey(id)).collect(Collectors.toSet());
+        readTrails(history, trails.keySet(), readPosition, history.endPosition());
+        readPosition = history.endPosition();
+        newIds.forEach(entityId -> trails.put(entityId, new Trail()));
+        readTrails(history, newIds, startPosition - 1, readPosition);
     }
 
     /** Requires {@link #locateEntities}. Returns nothing if retention has deleted the entity's history. */
@@ -116,6 +101,24 @@ final class EntityLocator {
             });
         }
         return containers;
+    }
+
+    private void readTrails(History history, Set<ResourceId> entityIds, long afterPosition, long endPosition) {
+        if (entityIds.isEmpty() || afterPosition >= endPosition) {
+            return;
+        }
+        AuditQuery query =
+                AuditQuery.ofPositions(afterPosition, endPosition).withFilter(DeltaFilter.ALL.withResources(entityIds));
+        history.scanRange(
+                query,
+                UndoProgress.Phase.TRACING,
+                (editId, delta) -> delta.mutations().stream()
+                        .map(EntityMutations::findEntityId)
+                        .filter(entityId -> entityId != EntityMutations.NO_ID)
+                        .distinct()
+                        .map(ResourceId::ofEntity)
+                        .filter(entityIds::contains)
+                        .forEach(entityId -> addDelta(entityId, editId, delta)));
     }
 
     private Trail getTrail(ResourceId entityId) {

@@ -121,6 +121,10 @@ public final class UndoClients implements UndoTarget {
                 .toArray());
     }
 
+    long getMonotonicNanos() {
+        return callOnLoop(context.loop()::getMonotonicNanos);
+    }
+
     long drawRunId() {
         return callOnLoop(() -> context.random().nextLong());
     }

@@ -17,6 +17,7 @@ import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoKeys;
 import dev.wildhearth.world.undo.UndoStep;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -47,6 +48,9 @@ final class UndoRun {
         PARTIAL
     }
 
+    /** A chunk leads to the entities that have left it for only 10 s. */
+    private static final long MAX_HINT_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final UndoClients clients;
     private final UndoSelection selection;
     private final boolean isPreview;
@@ -73,6 +77,7 @@ final class UndoRun {
     private History history;
     private Optional<Long> trimmedUntilMillis = Optional.empty();
     private long previouslyRevertedEditCount;
+    private long hintReadNanos;
 
     /** An edit before this position may have been reverted by a step that the audit trail no longer has. */
     private long journalTrimmedPosition;
@@ -256,8 +261,10 @@ final class UndoRun {
     /** Returns whether the pass reverted anything. */
     private boolean runPass(Pass pass, EntityLocator locator) {
         boolean hasProgressed = false;
+        List<EditEffect> effects = planPass(pass, locator).reversed();
+        locateEntities(listEntityIds(effects), locator);
         for (Reversal reversal : steps.revertEffects(
-                planPass(pass, locator).reversed(), confirmedPlayerIds, effects -> listEntityHints(effects, locator))) {
+                effects, confirmedPlayerIds, stepEffects -> listEntityHints(stepEffects, locator))) {
             reversals.put(reversal.editId(), reversal);
             if (reversal.isApplied()) {
                 hasProgressed = true;
@@ -268,18 +275,31 @@ final class UndoRun {
         return hasProgressed;
     }
 
-    /** Is called for each step, because a chunk leads to the entities that have left it for only some seconds. */
-    private List<EntityHint> listEntityHints(List<EditEffect> effects, EntityLocator locator) {
-        Set<ResourceId> entityIds = effects.stream()
-                .flatMap(effect -> effect.listEntityIds().stream())
-                .collect(Collectors.toCollection(TreeSet::new));
-        if (!entityIds.isEmpty() && !isPreview) {
+    private void locateEntities(Set<ResourceId> entityIds, EntityLocator locator) {
+        if (entityIds.isEmpty()) {
+            return;
+        }
+        if (!isPreview) {
             extendHistory();
         }
         locator.locateEntities(history, entityIds);
+        hintReadNanos = clients.getMonotonicNanos();
+    }
+
+    private List<EntityHint> listEntityHints(List<EditEffect> effects, EntityLocator locator) {
+        Set<ResourceId> entityIds = listEntityIds(effects);
+        if (!entityIds.isEmpty() && clients.getMonotonicNanos() - hintReadNanos > MAX_HINT_AGE_NANOS) {
+            locateEntities(entityIds, locator);
+        }
         return entityIds.stream()
                 .flatMap(entityId -> locator.createHint(entityId, laterChanges.getReadVersion(entityId)).stream())
                 .toList();
+    }
+
+    private static Set<ResourceId> listEntityIds(List<EditEffect> effects) {
+        return effects.stream()
+                .flatMap(effect -> effect.listEntityIds().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Returns the effects in execution order. */

@@ -74,6 +74,8 @@ class EntityUndoFaultTest {
             Choices choices = run.cluster.getChoices();
             run.workload.startPlayers();
             run.faults.startFaults();
+            // Faults prolong each undo, and further play would give the next one ever more edits.
+            run.simulation.schedule(Duration.ofSeconds(30), run.workload::stopPlayers);
             var selections = new ArrayList<UndoSelection>();
             for (int count = 0; count < 4; count++) {
                 run.simulation.runFor(choices.drawDuration(500, 3000));
