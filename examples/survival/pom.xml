@@ -18,6 +18,12 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-client</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-engine</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

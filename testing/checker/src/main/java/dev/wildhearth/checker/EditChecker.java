@@ -2,6 +2,7 @@ package dev.wildhearth.checker;
 
 import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.EditStatus;
+import dev.wildhearth.checker.format.Location;
 import dev.wildhearth.checker.format.SentEdit;
 import dev.wildhearth.checker.format.StorageRecord.Commit;
 import java.util.ArrayList;
@@ -41,6 +42,8 @@ final class EditChecker {
 
     /** Two client instances may use one sequence number, if the first never learned its edit's outcome. */
     private record EditEvidence(List<SentEdit> requests, List<Effect> effects) {}
+
+    private static final String TELEPORT_KEY = "wildhearth/teleport";
 
     private final CheckContext context;
     private final Findings findings;
@@ -92,13 +95,18 @@ final class EditChecker {
         return edits.computeIfAbsent(key, _ -> new EditEvidence(new ArrayList<>(1), new ArrayList<>(2)));
     }
 
-    /** Unless a plug-in's rule runs, a login or logout changes nothing that the checker models. */
+    /** Unless a plug-in's rule runs, a login, a logout or a saved position can only end a pending teleport. */
     private void checkLoginOrLogout(List<Effect> effects) {
         var changes = new EditChanges(effects);
         int ruleId = effects.getFirst().commit().ruleId();
         if (ruleId >= GameDefinitions.FIRST_PLUGIN_RULE_ID) {
             ActionModel.expectPluginRule(ruleId, changes);
         }
+        changes.getData()
+                .remove(new EditChanges.DataKey(
+                        Location.ofInventory(effects.getFirst().commit().playerId())
+                                .resourceId(),
+                        TELEPORT_KEY));
         checkExplanation(effects, changes);
     }
 

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 /** Chests that roll when a player pushes them, and that anyone in reach may use meanwhile. They need no entity rule. */
 final class Carts {
     static final int TYPE = 3;
+    static final int STACK_LIMIT = 64;
 
     private static final ItemStack PRICE = ItemStack.of(NaturalBlocks.LOG, 5);
     private static final int PUSH_BLOCKS = 32;
@@ -27,7 +28,7 @@ final class Carts {
         transaction.declareDestroyed(PRICE);
         Entity cart = transaction.spawnEntity(
                 TYPE, EntityPosition.ofBlock(transaction.getActor().position()));
-        cart.createContainer(new ContainerSpec(27, 64, ContainerSpec.NO_OWNER));
+        cart.createContainer(new ContainerSpec(27, STACK_LIMIT, ContainerSpec.NO_OWNER));
         transaction.setReply(Payloads.encodeLong(cart.getId()));
     }
 

@@ -19,11 +19,20 @@ final class Drops {
 
     private Drops() {}
 
-    /** The drop belongs to the player, whose quota therefore bounds how many there are. */
     static void dropSlot(ActionTransaction transaction, int slotIndex) {
+        dropItems(transaction, slotIndex, Integer.MAX_VALUE);
+    }
+
+    static void dropOneItem(ActionTransaction transaction, int slotIndex) {
+        dropItems(transaction, slotIndex, 1);
+    }
+
+    /** The drop belongs to the player, whose quota therefore bounds how many there are. */
+    private static void dropItems(ActionTransaction transaction, int slotIndex, int maxCount) {
         Inventory inventory = transaction.getActorInventory();
-        ItemStack stack = Payloads.getStack(inventory, slotIndex);
-        inventory.setSlot(slotIndex, ItemStack.EMPTY);
+        ItemStack slot = Payloads.getStack(inventory, slotIndex);
+        ItemStack stack = slot.withCount(Math.min(slot.count(), maxCount));
+        inventory.setSlot(slotIndex, slot.withCount(slot.count() - stack.count()));
         Entity drop = transaction.spawnEntity(
                 TYPE, EntityPosition.ofBlock(transaction.getActor().position()));
         fillDrop(drop, List.of(stack));

@@ -16,11 +16,12 @@ import java.util.stream.IntStream;
 final class Health {
     static final int MAX_HEALTH = 20;
 
-    /** The player receives this entry. */
+    /** The player receives the health after the last hit, and the tick from which it regenerates. */
     static final String HEALTH_KEY = "client/survival/health";
 
+    private static final String PROTECTED_UNTIL_KEY = "client/survival/protected_until";
     private static final String HOME_KEY = "survival/home";
-    private static final String PROTECTED_UNTIL_KEY = "survival/protected_until";
+    private static final int REGENERATION_PERIOD_TICKS = 10;
     private static final int HIT_PROTECTION_TICKS = 20;
 
     /** Longer than the age of any position that rules use, so that nothing hurts a player at the place of the death. */
@@ -45,13 +46,17 @@ final class Health {
     }
 
     /** A player who has been online since before the plug-in was deployed has no health yet, and takes no damage. */
-    static void hurtPlayer(Transaction transaction, PlayerPosition player, int damage) {
+    static boolean tryHurtPlayer(Transaction transaction, PlayerPosition player, int damage) {
         CustomData data = transaction.getPlayerData(player.playerId());
         long tick = transaction.getCurrentTick();
-        if (data.getValue(HOME_KEY).length == 0 || tick < Payloads.readLong(data, PROTECTED_UNTIL_KEY)) {
-            return;
+        long unprotectedTicks = tick - Payloads.readLong(data, PROTECTED_UNTIL_KEY);
+        if (data.getValue(HOME_KEY).length == 0 || unprotectedTicks < 0) {
+            return false;
         }
-        long health = Payloads.readLong(data, HEALTH_KEY) - damage;
+        // Computing the regeneration here saves a periodic edit of every player.
+        long health =
+                Math.min(MAX_HEALTH, Payloads.readLong(data, HEALTH_KEY) + unprotectedTicks / REGENERATION_PERIOD_TICKS)
+                        - damage;
         boolean isAlive = health > 0;
         data.setValue(HEALTH_KEY, Payloads.encodeLong(isAlive ? health : MAX_HEALTH));
         data.setValue(
@@ -63,14 +68,16 @@ final class Health {
             transaction.teleportPlayer(
                     player.playerId(), new BlockPosition(home.getInt(), home.getInt(), home.getInt()));
         }
+        return true;
     }
 
-    /** In a chunk that is full of entities, the player keeps the items, but still dies. */
+    /** Drops the larger half of each stack. In a chunk that is full of entities, the player keeps the items, but still dies. */
     private static void dropInventory(Transaction transaction, PlayerPosition player) {
         Inventory inventory = transaction.getInventory(player.playerId());
         List<ItemStack> stacks = IntStream.range(0, inventory.getUsedSlotCount())
                 .mapToObj(inventory::getSlot)
                 .filter(stack -> !stack.isEmpty())
+                .map(stack -> stack.withCount(Math.ceilDiv(stack.count(), 2)))
                 .limit(Entity.MAX_SLOT_COUNT)
                 .toList();
         if (!stacks.isEmpty()) {

@@ -18,6 +18,7 @@ public final class SurvivalPlugin implements GamePlugin {
     static final int DEPOSIT_ACTION_ID = 1806;
     static final int WITHDRAW_ACTION_ID = 1807;
     static final int LIST_CART_QUERY_ID = 1808;
+    static final int DROP_ONE_ACTION_ID = 1809;
 
     static final int BONE = 71_800;
 
@@ -25,6 +26,7 @@ public final class SurvivalPlugin implements GamePlugin {
     public void registerRules(GameRegistry registry) {
         registry.addItem(ItemDefinition.of(BONE, "bone"));
         registry.addAction(DROP_ACTION_ID, new SimpleAction(Drops::dropSlot));
+        registry.addAction(DROP_ONE_ACTION_ID, new SimpleAction(Drops::dropOneItem));
         registry.addAction(PICK_UP_ACTION_ID, new TargetedRule<>(Drops.TYPE, Drops::pickUp));
         registry.addAction(ATTACK_ACTION_ID, new TargetedRule<>(Zombies.TYPE, Zombies::attackZombie));
         registry.addAction(SPAWN_ZOMBIE_ACTION_ID, new SimpleAction(Zombies::spawnZombie));

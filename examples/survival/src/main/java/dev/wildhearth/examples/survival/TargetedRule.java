@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
  */
 record TargetedRule<T extends Transaction & Authorization>(int entityType, Body<T> body)
         implements Rule<TargetedRule.Target, T> {
-    private static final int PAYLOAD_BYTES = Long.BYTES + 4 * Integer.BYTES;
+    static final int PAYLOAD_BYTES = Long.BYTES + 4 * Integer.BYTES;
 
     /** A hint may be outdated, but must not make the worker lease a distant chunk. */
     private static final int MAX_HINT_DISTANCE_BLOCKS = 32;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Everything stands on a platform above the terrain, from x = 0 to 99 and z = 0 to 39. */
 class SurvivalPluginTest {
     private static final int Y = 230;
+    private static final int HORDE_SIZE = 12;
     private static final ItemStack GOLD = ItemStack.of(NaturalBlocks.GOLD_ORE, 7);
 
     private TestWorld world = createWorld(Quotas.DEFAULTS);
@@ -39,6 +40,17 @@ class SurvivalPluginTest {
     }
 
     @Test
+    void dropsOneItemOfAStack() {
+        world.giveItems(1, GOLD);
+
+        long dropId = spawnEntity(createPlayer(1, 10), SurvivalPlugin.DROP_ONE_ACTION_ID, 0);
+
+        assertThat(world.<Long>queryEntity(dropId, drop -> drop.getContainer().countItems(GOLD)))
+                .isOne();
+        assertThat(world.countPlayerItems(1, GOLD.type())).isEqualTo(6);
+    }
+
+    @Test
     void expiresADrop() {
         world.giveItems(1, GOLD);
         spawnEntity(createPlayer(1, 10), SurvivalPlugin.DROP_ACTION_ID, 0);
@@ -49,32 +61,59 @@ class SurvivalPluginTest {
     }
 
     @Test
-    void killsAPlayerWhoSendsNoEditAndDropsTheInventory() {
+    void killsAPlayerWhoSendsNoEditAndDropsHalfTheInventory() {
         Actor home = createPlayer(1, 90);
         world.logIn(home);
         world.giveItems(1, GOLD);
-        spawnZombie(10);
+        spawnHorde(10);
         world.setPlayerPosition(1, createPosition(20));
         world.advanceTicks(80);
         assertThat(readHealth(1)).isBetween(1L, Health.MAX_HEALTH - 1L);
-        assertThat(world.advanceTicks(120)).containsOnly(Outcome.SAVED);
+        assertThat(world.advanceTicks(240)).containsOnly(Outcome.SAVED);
         assertThat(world.findTeleportDestination(1)).contains(home.position());
         assertThat(readHealth(1)).isEqualTo(Health.MAX_HEALTH);
         long dropId = world.listEntities().getLast().id();
         assertThat(world.<Long>queryEntity(dropId, drop -> drop.getContainer().countItems(GOLD)))
-                .isEqualTo(7);
+                .isEqualTo(4);
+        assertThat(world.countPlayerItems(1, GOLD.type())).isEqualTo(3);
     }
 
     @Test
     void killsAPlayerInAChunkThatIsFullOfEntities() {
-        world = createWorld(Quotas.DEFAULTS.withEntities(9, 1));
+        world = createWorld(Quotas.DEFAULTS.withEntities(HORDE_SIZE, HORDE_SIZE));
         world.logIn(createPlayer(1, 90));
         world.giveItems(1, GOLD);
-        spawnZombie(10);
+        for (int index = 0; index < HORDE_SIZE; index++) {
+            world.giveItems(2, GOLD);
+            spawnEntity(createPlayer(2, 10), SurvivalPlugin.DROP_ACTION_ID, 0);
+        }
+        spawnHorde(17);
         world.setPlayerPosition(1, createPosition(10));
-        world.advanceTicks(120);
+        world.advanceTicks(240);
         assertThat(world.findTeleportDestination(1)).isPresent();
         assertThat(world.countPlayerItems(1, GOLD.type())).isEqualTo(7);
+    }
+
+    @Test
+    void regeneratesMoreThanOneZombieTakes() {
+        spawnZombie(10);
+        world.logIn(createPlayer(1, 11));
+
+        world.advanceTicks(20 * Zombies.CALM_TICKS);
+
+        assertThat(readHealth(1)).isEqualTo(Health.MAX_HEALTH - 2);
+        assertThat(world.findTeleportDestination(1)).isEmpty();
+    }
+
+    @Test
+    void keepsAZombieNearItsHome() {
+        long zombieId = spawnZombie(10);
+        world.logIn(createPlayer(1, 27));
+
+        world.advanceTicks(4000);
+
+        assertThat(world.getEntityPosition(zombieId).toBlockPosition().x()).isBetween(2, 18);
+        assertThat(readHealth(1)).isEqualTo(Health.MAX_HEALTH);
     }
 
     @Test
@@ -112,6 +151,9 @@ class SurvivalPluginTest {
                         0))
                 .isEqualTo(Outcome.SAVED);
         assertThat(world.countPlayerItems(1, SurvivalPlugin.BONE)).isEqualTo(1);
+        assertThat(world.listEntities())
+                .singleElement()
+                .matches(successor -> successor.type() == Zombies.TYPE && successor.id() != zombieId);
     }
 
     @Test
@@ -143,6 +185,10 @@ class SurvivalPluginTest {
                 .forEach(index ->
                         transaction.setBlock(new BlockPosition(index % 100, Y - 1, index / 100), NaturalBlocks.STONE)));
         return world;
+    }
+
+    private void spawnHorde(int x) {
+        IntStream.range(0, HORDE_SIZE).forEach(_ -> spawnZombie(x));
     }
 
     private long spawnZombie(int x) {

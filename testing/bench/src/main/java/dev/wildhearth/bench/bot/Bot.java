@@ -4,6 +4,7 @@ import dev.wildhearth.bench.layout.ChunkPoint;
 import dev.wildhearth.bench.model.ArrivalSchedule;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Trajectory;
+import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.bench.scenario.Metric;
@@ -12,6 +13,7 @@ import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.EntityView;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.client.WildhearthClient;
@@ -24,6 +26,7 @@ import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -53,6 +56,7 @@ final class Bot implements ClientListener {
     private final TradeBehaviour trades;
     private final PluginBehaviour plugin;
     private final ChatBehaviour chat;
+    private final Optional<EntityMonitor> entityMonitor;
     private final @Nullable AbuseBehaviour abuse;
     private final boolean isSampledViewer;
     private final int viewRadiusChunks;
@@ -91,7 +95,14 @@ final class Bot implements ClientListener {
                 .withInitialGatewayIndex(gatewayIndex % sockets.getGatewayCount());
         BotDriver driver = shard.drivers().createDriver();
         var listeners = new ArrayList<>(List.of(history, this));
-        listeners.addAll(driver.listListeners());
+        List<ClientListener> driverListeners = driver.listListeners();
+        entityMonitor = driverListeners.stream()
+                .filter(EntityView.class::isInstance)
+                .findFirst()
+                .map(view -> new EntityMonitor(
+                        (EntityView) view, () -> getClient().getPosition().orElseThrow()));
+        entityMonitor.ifPresent(listeners::add);
+        listeners.addAll(driverListeners);
         // The client id must differ between runs on one cluster, so its source is not seeded.
         client = new WildhearthClient(
                 shard.scheduler(),
@@ -135,6 +146,10 @@ final class Bot implements ClientListener {
         long byteCount = receivedBytes;
         receivedBytes = 0;
         return byteCount;
+    }
+
+    Optional<Sample.EntityCounts> takeEntityCounts() {
+        return entityMonitor.map(EntityMonitor::takeCounts);
     }
 
     void logIn() {

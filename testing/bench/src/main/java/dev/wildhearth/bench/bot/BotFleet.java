@@ -172,16 +172,19 @@ final class BotFleet {
             botsByPlayerIndex.values().stream()
                     .filter(bot -> bot.getPlayer().loginSeconds() < endSecond && !bot.isQueued())
                     .collect(Collectors.groupingBy(bot -> bot.getPlayer().sampleGroup()))
-                    .forEach((groupIndex, bots) -> shard.recorder()
-                            .recordSample(new Sample.Traffic(
-                                    endMicros - 500_000,
-                                    groupIndex,
-                                    bots.size(),
-                                    bots.stream()
-                                            .mapToLong(Bot::takeReceivedBytes)
-                                            .sum())));
+                    .forEach((groupIndex, bots) -> recordTraffic(endMicros - 500_000, groupIndex, bots));
             scheduleTrafficSample(endSecond + 1);
         });
+    }
+
+    private void recordTraffic(long timeMicros, int groupIndex, List<Bot> bots) {
+        long byteCount = bots.stream().mapToLong(Bot::takeReceivedBytes).sum();
+        shard.recorder().recordSample(new Sample.Traffic(timeMicros, groupIndex, bots.size(), byteCount));
+        bots.stream()
+                .flatMap(bot -> bot.takeEntityCounts().stream())
+                .reduce(Sample.EntityCounts::addCounts)
+                .ifPresent(counts ->
+                        shard.recorder().recordSample(new Sample.EntityTraffic(timeMicros, groupIndex, counts)));
     }
 
     private void handleFailure(RuntimeException exception) {

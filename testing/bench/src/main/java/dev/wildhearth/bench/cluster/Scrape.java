@@ -30,7 +30,7 @@ record Scrape(NodeId nodeId, double timeSeconds, MetricSamples metrics) {
         var values = new EnumMap<Series, Double>(Series.class);
         for (Series series : Series.values()) {
             double value = series.isCounter()
-                    ? computeIncrease(previous, series.getMetricName())
+                    ? computeIncrease(previous, series.getMetricName(), series.listLabels())
                     : metrics.getSum(series.getMetricName());
             if (value != 0) {
                 values.put(series, value);

@@ -1,6 +1,7 @@
 package dev.wildhearth.bench.metrics;
 
 import dev.wildhearth.bench.result.Latencies;
+import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.scenario.Metric;
 import java.util.EnumMap;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class Aggregate {
 
     long egressBytes;
     long playerSeconds;
+    Sample.EntityCounts entityCounts = Sample.EntityCounts.ZERO;
 
     // Players are counted in the last segment of each phase.
     long onlinePlayerCount;

@@ -160,6 +160,10 @@ public final class Measurements {
             case Sample.ChunkRead read ->
                 findSegment(read.timeMicros())
                         .ifPresent(segment -> segment.readChunkIds().add(read.chunkId()));
+            case Sample.EntityTraffic traffic ->
+                findAggregate(traffic.timeMicros(), groups.get(traffic.groupIndex()))
+                        .ifPresent(aggregate ->
+                                aggregate.entityCounts = aggregate.entityCounts.addCounts(traffic.counts()));
             case Sample.Traffic traffic ->
                 findAggregate(traffic.timeMicros(), groups.get(traffic.groupIndex()))
                         .ifPresent(aggregate -> {

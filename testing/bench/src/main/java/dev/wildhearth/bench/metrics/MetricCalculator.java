@@ -2,11 +2,13 @@ package dev.wildhearth.bench.metrics;
 
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.RunRecord;
+import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.result.ServerSample.Series;
 import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Limit;
 import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Phase;
+import dev.wildhearth.bench.scenario.Plugin;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.runtime.Role;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -37,6 +39,9 @@ record MetricCalculator(Measurements measurements) {
                         !sampleClass.action().isEmpty() && !sampleClass.isMachineStep();
                     case EGRESS_BYTES_PER_PLAYER_S,
                             LOST_MESSAGE_FRACTION,
+                            ENTITY_BYTES_PER_PLAYER_S,
+                            VISIBLE_ENTITY_COUNT,
+                            ENTITY_VIEW_ERROR_COUNT,
                             STARVED_PLAYER_FRACTION,
                             ONLINE_PLAYER_COUNT,
                             UNANSWERED_LOGIN_COUNT -> sampleClass.action().isEmpty();
@@ -147,11 +152,49 @@ record MetricCalculator(Measurements measurements) {
                 servers.computeRate(Series.DISK_BYTES)
                         .flatMap(
                                 rate -> divide(rate, computeSavedRate(new Selection(selection.segments(), _ -> true))));
+            case ENTITY_STEPS_PER_S -> sumRates(selection, Series.ENTITY_SAVED_STEPS, Series.ENTITY_IDLE_STEPS);
+            case ENTITY_COMMITS_PER_S -> computeEntityCommitRate(selection);
+            case ENTITY_COMMITS_PER_MOB_S ->
+                computeEntityCommitRate(selection)
+                        .flatMap(rate -> divide(
+                                rate,
+                                measurements.getScenario().plugin().setupSteps().stream()
+                                        .mapToInt(Plugin.SetupStep::count)
+                                        .sum()));
+            case ENTITY_COMMIT_DRIFT_RATIO -> computeDrift(selection, this::computeEntityCommitRate);
+            case ENTITY_BYTES_PER_PLAYER_S -> computeMeanPerPlayer(selection, Sample.EntityCounts::byteCount);
+            case VISIBLE_ENTITY_COUNT -> computeMeanPerPlayer(selection, Sample.EntityCounts::visibleCount);
+            case ENTITY_VIEW_ERROR_COUNT -> sumEntityCounts(selection, Sample.EntityCounts::errorCount);
             case EGRESS_BYTES_PER_PLAYER_S ->
                 divide(
                         selection.sumCounts(aggregate -> aggregate.egressBytes),
                         selection.sumCounts(aggregate -> aggregate.playerSeconds));
         };
+    }
+
+    private Optional<Double> computeEntityCommitRate(Selection selection) {
+        return sumRates(selection, Series.ENTITY_SAVED_STEPS, Series.ENTITY_CROSSINGS);
+    }
+
+    /** Returns empty unless one of the counters has risen. */
+    private Optional<Double> sumRates(Selection selection, Series... counters) {
+        var servers = new ServerStatistics(measurements.getRun().serverSamples(), selection);
+        return Stream.of(counters)
+                .flatMap(series -> servers.computeRate(series).stream())
+                .reduce(Double::sum)
+                .filter(rate -> rate > 0);
+    }
+
+    private static Optional<Double> computeMeanPerPlayer(
+            Selection selection, ToLongFunction<Sample.EntityCounts> counter) {
+        return sumEntityCounts(selection, counter)
+                .flatMap(sum -> divide(sum, selection.sumCounts(aggregate -> aggregate.playerSeconds)));
+    }
+
+    /** Returns empty unless a viewer has seen an entity. */
+    private static Optional<Double> sumEntityCounts(Selection selection, ToLongFunction<Sample.EntityCounts> counter) {
+        return Optional.of(selection.sumCounts(aggregate -> counter.applyAsLong(aggregate.entityCounts)))
+                .filter(_ -> selection.sumCounts(aggregate -> aggregate.entityCounts.visibleCount()) > 0);
     }
 
     /** Machine steps have no client timeout. They count only if the limit names them. */

@@ -34,6 +34,11 @@ public final class TextReport {
         for (String metric : HEADLINE_METRICS) {
             lines.add("%-28s %s".formatted(metric, formatNumber(report.summary().get(metric))));
         }
+        report.summary().forEach((metric, value) -> {
+            if (metric.contains("entity_")) {
+                lines.add("%-28s %s".formatted(metric, formatNumber(value)));
+            }
+        });
         var cpuCores = new StringJoiner(" ", "CPU cores: ", "");
         report.cpuCoresByRole().forEach((role, cores) -> cpuCores.add(role + "=" + formatNumber(cores)));
         lines.add(cpuCores.toString());

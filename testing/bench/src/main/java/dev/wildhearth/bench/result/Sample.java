@@ -75,6 +75,20 @@ public sealed interface Sample {
     @Tag(6)
     record Traffic(long timeMicros, int groupIndex, int playerCount, long byteCount) implements Sample {}
 
+    /** What a shard's viewers of entities in one group received in the second around a time. */
+    @Tag(41)
+    record EntityTraffic(long timeMicros, int groupIndex, EntityCounts counts) implements Sample {}
+
+    /** Sums over viewers. {@code errorCount}: entities that a frame had twice, or that vanished near a viewer and returned. */
+    record EntityCounts(long byteCount, long visibleCount, long errorCount) {
+        public static final EntityCounts ZERO = new EntityCounts(0, 0, 0);
+
+        public EntityCounts addCounts(EntityCounts other) {
+            return new EntityCounts(
+                    byteCount + other.byteCount, visibleCount + other.visibleCount, errorCount + other.errorCount);
+        }
+    }
+
     /** The time of a sampled, saved edit or trade offer in each {@link EditStage}. */
     @Tag(7)
     record Trace(long scheduledMicros, int groupIndex, String action, long[] stageMicros) implements Sample {}

@@ -27,6 +27,9 @@ public record ServerSample(
         DISK_BYTES("process_disk_written_bytes_total"),
         TICKS("wildhearth_worker_ticks_total"),
         WORKER_EDITS("wildhearth_worker_edits_total"),
+        ENTITY_SAVED_STEPS("wildhearth_machine_steps_total", "label=entity_step,outcome=saved"),
+        ENTITY_IDLE_STEPS("wildhearth_machine_steps_total", "label=entity_step,outcome=idle"),
+        ENTITY_CROSSINGS("wildhearth_machine_steps_total", "label=entity_crossing,outcome=saved"),
         LEASES("wildhearth_lock_outstanding_leases"),
         EXPIRED_SESSIONS("wildhearth_lock_expired_sessions_total"),
         LOCK_REQUESTS("wildhearth_lock_requests_total"),
@@ -38,13 +41,24 @@ public record ServerSample(
         RAFT_RECOVERING("wildhearth_raft_recovering");
 
         private final String metricName;
+        private final String labelFilter;
 
         Series(String metricName) {
+            this(metricName, "");
+        }
+
+        Series(String metricName, String labelFilter) {
+            this.labelFilter = labelFilter;
             this.metricName = metricName;
         }
 
         public String getMetricName() {
             return metricName;
+        }
+
+        /** Returns the names and values, in turn, of the labels that select this series. */
+        public String[] listLabels() {
+            return labelFilter.isEmpty() ? new String[0] : labelFilter.split("[=,]", -1);
         }
 
         public boolean isCounter() {

@@ -95,6 +95,13 @@ public sealed interface Metric {
         SERVER_CPU_CORES,
         SERVER_MEMORY_GIB,
         DISK_BYTES_PER_EDIT,
+        ENTITY_STEPS_PER_S,
+        ENTITY_COMMITS_PER_S,
+        ENTITY_COMMITS_PER_MOB_S,
+        ENTITY_COMMIT_DRIFT_RATIO,
+        ENTITY_BYTES_PER_PLAYER_S,
+        VISIBLE_ENTITY_COUNT,
+        ENTITY_VIEW_ERROR_COUNT,
         EGRESS_BYTES_PER_PLAYER_S;
 
         @Override

@@ -1,0 +1,78 @@
+package dev.wildhearth.bench.bot;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.wildhearth.bench.result.Sample;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.EntityView;
+import dev.wildhearth.client.ReceivedFrame;
+import dev.wildhearth.client.VisibleEntity;
+import dev.wildhearth.protocol.EntityUpdate;
+import dev.wildhearth.protocol.EntityUpdates;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.world.BlockPosition;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.Supplier;
+
+/** Counts one bot's bytes for entities, and the frames that repeat or omit one. It must get each frame before its {@link EntityView}. */
+final class EntityMonitor implements ClientListener {
+    /** Even if the entity and the viewer have just crossed a border each, it is then within the gateway's radius of 4. */
+    private static final int NEAR_CHUNKS = 2;
+
+    /** Most of these entities no longer exist. An omitted one returns long before it is the oldest. */
+    private static final int MAX_REMOVED_ID_COUNT = 256;
+
+    private final EntityView view;
+    private final Supplier<Position> viewerPosition;
+
+    /** The entities that were near the viewer when a frame removed them. */
+    private final LongLinkedOpenHashSet removedIds = new LongLinkedOpenHashSet(0);
+
+    private long byteCount;
+    private int errorCount;
+
+    EntityMonitor(EntityView view, Supplier<Position> viewerPosition) {
+        this.view = view;
+        this.viewerPosition = viewerPosition;
+    }
+
+    @Override
+    public void onFrameReceived(ReceivedFrame frame) {
+        if (!frame.getOtherFields().hasEntityUpdates()) {
+            return;
+        }
+        EntityUpdates message = frame.getOtherFields().getEntityUpdates();
+        byteCount += CodedOutputStream.computeMessageSize(ServerFrame.ENTITY_UPDATES_FIELD_NUMBER, message);
+        LongSet updatedIds = new LongOpenHashSet(message.getUpdatesCount());
+        for (EntityUpdate update : message.getUpdatesList()) {
+            if (!updatedIds.add(update.getEntityId()) || removedIds.remove(update.getEntityId())) {
+                errorCount++;
+            }
+        }
+        for (long entityId : message.getRemovedEntityIdsList()) {
+            VisibleEntity entity = view.getEntities().get(entityId);
+            if (entity != null && isNear(entity)) {
+                removedIds.add(entityId);
+            }
+        }
+        while (removedIds.size() > MAX_REMOVED_ID_COUNT) {
+            removedIds.removeFirstLong();
+        }
+    }
+
+    /** Returns the counts since the previous call. */
+    Sample.EntityCounts takeCounts() {
+        var counts = new Sample.EntityCounts(byteCount, view.getEntities().size(), errorCount);
+        byteCount = 0;
+        errorCount = 0;
+        return counts;
+    }
+
+    private boolean isNear(VisibleEntity entity) {
+        Position position = viewerPosition.get();
+        return Math.abs(entity.chunkId().getChunkX() - position.getX() / BlockPosition.CHUNK_SIDE) <= NEAR_CHUNKS
+                && Math.abs(entity.chunkId().getChunkZ() - position.getZ() / BlockPosition.CHUNK_SIDE) <= NEAR_CHUNKS;
+    }
+}
