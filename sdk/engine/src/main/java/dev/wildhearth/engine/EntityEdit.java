@@ -25,8 +25,10 @@ public sealed interface EntityEdit {
 
     PreparedEdit prepareRun(Engine engine);
 
-    /** Moves an entity to the chunk in which its motion has it, which was {@code targetChunkId}. Interceptors see it. */
-    record Crossing(EntityState entity, ResourceId chunkId, ResourceId targetChunkId, boolean isIsolated)
+    /** Moves an entity to the chunk in which its motion has it, which was {@code targetChunkId}. Interceptors see it.
+     * {@code startedStepTick} is the due tick of the last step that the planner has started, or 0. */
+    record Crossing(
+            EntityState entity, ResourceId chunkId, ResourceId targetChunkId, boolean isIsolated, long startedStepTick)
             implements EntityEdit {
         @Override
         public int ruleId() {

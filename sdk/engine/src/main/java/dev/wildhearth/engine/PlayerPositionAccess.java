@@ -17,12 +17,13 @@ record PlayerPositionAccess(WorkingSet workingSet) {
             throw new RejectionException(
                     "players' positions are unknown this far from the edit's anchor: center=" + center);
         }
-        return positions
-                .streamPlayersNear(center, radiusBlocks)
-                .sorted(Comparator.comparingLong(
-                                (PlayerPosition player) -> player.position().computeSquaredDistance(center))
-                        .thenComparingLong(PlayerPosition::playerId))
-                .toList();
+        List<PlayerPosition> players = positions.listPlayersNear(center, radiusBlocks);
+        if (players.size() > 1) {
+            players.sort(Comparator.comparingLong(
+                            (PlayerPosition player) -> player.position().computeSquaredDistance(center))
+                    .thenComparingLong(PlayerPosition::playerId));
+        }
+        return List.copyOf(players);
     }
 
     Optional<PlayerPosition> findPosition(long playerId) {

@@ -2,10 +2,12 @@ package dev.wildhearth.engine;
 
 import dev.wildhearth.api.PlayerPosition;
 import dev.wildhearth.world.BlockPosition;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** The online players of a {@link TestWorld}. Their positions have the age 0. */
 final class TestPlayerPositions implements PlayerPositions {
@@ -25,10 +27,11 @@ final class TestPlayerPositions implements PlayerPositions {
     }
 
     @Override
-    public Stream<PlayerPosition> streamPlayersNear(BlockPosition center, int radiusBlocks) {
+    public List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks) {
         return positionsById.values().stream()
                 .filter(player ->
-                        player.position().computeSquaredDistance(center) <= (long) radiusBlocks * radiusBlocks);
+                        player.position().computeSquaredDistance(center) <= (long) radiusBlocks * radiusBlocks)
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     @Override

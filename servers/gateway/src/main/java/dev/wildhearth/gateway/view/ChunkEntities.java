@@ -4,37 +4,39 @@ import dev.wildhearth.world.BlockDataTable;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.EntityMutations;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The entities of a chunk that some viewer shows. Unlike the chunk's contents, they are never evicted. */
 final class ChunkEntities {
-    /** Each runs after every change of {@link #getEntities}. */
-    private final Set<Runnable> listeners = new LinkedHashSet<>(2);
+    /** Each receives the id of every entity that appears in {@link #getEntities}, changes there or leaves it. */
+    private final List<LongConsumer> listeners = new ArrayList<>(2);
 
     /** Has only the entities, their departures, their containers and their public data. */
     private Chunk chunk;
 
-    private Long2ObjectMap<PublicEntity> entitiesById = Long2ObjectMaps.emptyMap();
+    private final Long2ObjectMap<PublicEntity> entitiesById = new Long2ObjectOpenHashMap<>(2);
 
     ChunkEntities(Chunk source) {
         chunk = copyEntities(source);
-        publishEntities(chunk.getEntities().asMap().keySet());
+        publishAllEntities();
     }
 
-    /** A change replaces the result, so a viewer may keep it. */
+    /** The result follows later changes. */
     Long2ObjectMap<PublicEntity> getEntities() {
         return entitiesById;
     }
@@ -52,51 +54,64 @@ final class ChunkEntities {
         return chunk.getContainer(chunk.getEntities().findKey(entityId));
     }
 
-    void addListener(Runnable listener) {
+    void addListener(LongConsumer listener) {
         listeners.add(listener);
     }
 
     /** Returns whether no listener remains. */
-    boolean removeListener(Runnable listener) {
+    boolean removeListener(LongConsumer listener) {
         listeners.remove(listener);
         return listeners.isEmpty();
     }
 
     void applySnapshot(Chunk source) {
         chunk = copyEntities(source);
-        publishEntities(chunk.getEntities().asMap().keySet());
+        publishAllEntities();
     }
 
     void applyDelta(ResourceDelta delta) {
-        var changedKeys = new IntArraySet();
+        LongSet changedIds = new LongArraySet();
         for (Mutation mutation : delta.mutations()) {
             if (isRetained(mutation) && fitsContainer(mutation)) {
+                int key = switch (mutation) {
+                    case Mutation.SetEntity set -> set.entityKey();
+                    case Mutation.SetEntityMotion set -> set.entityKey();
+                    case Mutation.SetEntityData set -> set.entityKey();
+                    default -> EntityTable.NO_KEY;
+                };
+                addEntityId(key, changedIds);
                 chunk.apply(mutation);
-                switch (mutation) {
-                    case Mutation.SetEntity set -> changedKeys.add(set.entityKey());
-                    case Mutation.SetEntityMotion set -> changedKeys.add(set.entityKey());
-                    case Mutation.SetEntityData set -> changedKeys.add(set.entityKey());
-                    default -> {}
-                }
+                addEntityId(key, changedIds);
             }
         }
-        if (!changedKeys.isEmpty()) {
-            publishEntities(changedKeys);
+        changedIds.forEach((LongConsumer) this::publishEntity);
+    }
+
+    private void addEntityId(int key, LongSet entityIds) {
+        EntityState entity =
+                key == EntityTable.NO_KEY ? null : chunk.getEntities().get(key);
+        if (entity != null) {
+            entityIds.add(entity.id());
         }
     }
 
-    private void publishEntities(IntSet changedKeys) {
-        var entities =
-                new Long2ObjectOpenHashMap<PublicEntity>(chunk.getEntities().size());
-        chunk.getEntities()
-                .asMap()
-                .forEach((key, entity) -> entities.put(
-                        entity.id(),
-                        changedKeys.contains((int) key)
-                                ? PublicEntity.of(chunk, key, entity)
-                                : entitiesById.get(entity.id())));
-        entitiesById = entities;
-        listeners.forEach(Runnable::run);
+    private void publishAllEntities() {
+        LongSet entityIds = new LongOpenHashSet(entitiesById.keySet());
+        chunk.getEntities().asMap().values().forEach(entity -> entityIds.add(entity.id()));
+        entityIds.forEach((LongConsumer) this::publishEntity);
+    }
+
+    private void publishEntity(long entityId) {
+        int key = chunk.getEntities().findKey(entityId);
+        EntityState entity = chunk.getEntities().get(key);
+        if (entity == null) {
+            entitiesById.remove(entityId);
+        } else {
+            entitiesById.put(entityId, PublicEntity.of(chunk, key, entity));
+        }
+        for (LongConsumer listener : listeners) {
+            listener.accept(entityId);
+        }
     }
 
     private static Chunk copyEntities(Chunk source) {

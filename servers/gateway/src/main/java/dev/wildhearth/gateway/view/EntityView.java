@@ -7,14 +7,16 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +34,15 @@ final class EntityView {
     /** The bytes of updates after which a flush loads no further chunk. */
     private static final int LOAD_BYTES_PER_FLUSH = 32 << 10;
 
-    private final class Cell implements Runnable {
+    private final class Cell implements LongConsumer {
         final ChunkEntry entry;
 
         /** Null until the chunk is loaded. */
         @Nullable
         ChunkEntities entities;
 
-        /** The chunk's entities at the last flush that read them. */
-        Long2ObjectMap<PublicEntity> seenEntities = Long2ObjectMaps.emptyMap();
+        /** The entities that the next flush compares with the client's. */
+        final LongSet changedIds = new LongArraySet();
 
         /** What the client was told. */
         boolean isCurrent;
@@ -50,7 +52,13 @@ final class EntityView {
         }
 
         @Override
-        public void run() {
+        public void accept(long entityId) {
+            // An entity that comes and goes while the link is congested must not occupy memory.
+            if (shownEntities.containsKey(entityId) || getEntities(this).containsKey(entityId)) {
+                changedIds.add(entityId);
+            } else {
+                changedIds.remove(entityId);
+            }
             if (changedCells.isEmpty()) {
                 flushRequester.run();
             }
@@ -155,7 +163,10 @@ final class EntityView {
         cells.values().removeIf(cell -> {
             boolean isOutside = !newSquare.contains(cell.entry.chunkId.getChunkX(), cell.entry.chunkId.getChunkZ());
             if (isOutside) {
-                cell.seenEntities.keySet().forEach((long entityId) -> startTransit(entityId, cell));
+                if (cell.entities != null) {
+                    getEntities(cell).keySet().forEach((long entityId) -> startTransit(entityId, cell));
+                    cell.changedIds.forEach((long entityId) -> startTransit(entityId, cell));
+                }
                 setStatus(cell, false, message);
                 releaseCell(cell);
             }
@@ -172,6 +183,7 @@ final class EntityView {
             if (tryLoadCell(cell)) {
                 loadingCells.remove(cell);
                 changedCells.add(cell);
+                cell.changedIds.addAll(getEntities(cell).keySet());
                 int cellBytes = getEntities(cell).values().stream()
                         .mapToInt(entity -> entity.createUpdate(null).getSerializedSize())
                         .sum();
@@ -203,30 +215,36 @@ final class EntityView {
         List<Cell> comparedCells = List.copyOf(changedCells);
         changedCells.clear();
         for (Cell cell : comparedCells) {
-            Long2ObjectMap<PublicEntity> entities = getEntities(cell);
-            cell.seenEntities.keySet().forEach((long entityId) -> {
-                if (!entities.containsKey(entityId)) {
+            cell.changedIds.forEach((long entityId) -> {
+                if (!getEntities(cell).containsKey(entityId)) {
                     startTransit(entityId, cell);
                 }
             });
-            cell.seenEntities = entities;
             frame.includePosition(cell.entry.getPosition());
         }
         for (Cell cell : comparedCells) {
-            cell.seenEntities.values().forEach(entity -> showEntity(entity, cell, message));
+            cell.changedIds.removeIf((long entityId) -> {
+                PublicEntity entity = getEntities(cell).get(entityId);
+                return entity == null || tryShowEntity(entity, message);
+            });
+            if (!cell.changedIds.isEmpty()) {
+                changedCells.add(cell);
+            }
         }
     }
 
-    private void showEntity(PublicEntity entity, Cell cell, EntityUpdates.Builder message) {
+    /** Returns false while the client has the entity in another chunk that still stores it, because one of the two lags. */
+    private boolean tryShowEntity(PublicEntity entity, EntityUpdates.Builder message) {
         PublicEntity shown = shownEntities.get(entity.id());
         boolean wasInTransit = !transits.isEmpty() && transits.remove(entity.id()) != null;
         if (shown != null && !shown.chunkId().equals(entity.chunkId()) && !wasInTransit) {
-            // One of the two chunks lags. This one is compared again until the other has lost the entity.
-            changedCells.add(cell);
-        } else if (!entity.equals(shown)) {
+            return false;
+        }
+        if (!entity.equals(shown)) {
             shownEntities.put(entity.id(), entity);
             message.addUpdates(entity.createUpdate(shown));
         }
+        return true;
     }
 
     /** Without a departure, the transit leads to {@code source} itself, and ends with the entity's removal. */

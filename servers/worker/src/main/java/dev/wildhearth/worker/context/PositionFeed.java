@@ -22,12 +22,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** The positions that gateways report to this worker, while it needs them. */
 public final class PositionFeed implements PlayerPositions {
@@ -36,10 +34,16 @@ public final class PositionFeed implements PlayerPositions {
     /** A gateway that is silent for this long has probably lost its players. */
     private static final long EXPIRY_NANOS = Duration.ofSeconds(5).toNanos();
 
-    private record Report(PositionProtocol.Player player, long receiptNanos) {}
+    private record Report(PositionProtocol.Player player, long receiptNanos) {
+        boolean isNear(BlockPosition center, int radiusBlocks) {
+            return player.position().computeSquaredDistance(center) <= (long) radiusBlocks * radiusBlocks;
+        }
+    }
 
     /** {@code chunkIds} are those that have a player. */
-    private record AreaPlayers(List<Report> reports, Set<ResourceId> chunkIds) {}
+    private record AreaPlayers(List<Report> reports, Set<ResourceId> chunkIds) {
+        static final AreaPlayers NONE = new AreaPlayers(List.of(), Set.of());
+    }
 
     private final NodeContext context;
     private final PlacementView placement;
@@ -91,10 +95,16 @@ public final class PositionFeed implements PlayerPositions {
     /** Returns true if a player is within {@code radiusBlocks} of a block of the chunk, and for some who are a little further. */
     public boolean hasPlayerNearChunk(ResourceId chunkId, int radiusBlocks) {
         int radiusChunks = Math.ceilDiv(radiusBlocks, BlockPosition.CHUNK_SIDE);
-        return streamAreas(BlockPosition.ofBlockIndex(chunkId, 0), radiusChunks * BlockPosition.CHUNK_SIDE)
-                .flatMap(area -> area.chunkIds().stream())
-                .anyMatch(occupiedId -> Math.abs(occupiedId.getChunkX() - chunkId.getChunkX()) <= radiusChunks
-                        && Math.abs(occupiedId.getChunkZ() - chunkId.getChunkZ()) <= radiusChunks);
+        for (AreaId areaId :
+                AreaId.listAreasNear(BlockPosition.ofBlockIndex(chunkId, 0), radiusChunks * BlockPosition.CHUNK_SIDE)) {
+            for (ResourceId occupiedId : getPlayers(areaId).chunkIds()) {
+                if (Math.abs(occupiedId.getChunkX() - chunkId.getChunkX()) <= radiusChunks
+                        && Math.abs(occupiedId.getChunkZ() - chunkId.getChunkZ()) <= radiusChunks) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     @Override
@@ -105,12 +115,28 @@ public final class PositionFeed implements PlayerPositions {
     }
 
     @Override
-    public Stream<PlayerPosition> streamPlayersNear(BlockPosition center, int radiusBlocks) {
-        return streamAreas(center, radiusBlocks)
-                .flatMap(area -> area.reports().stream())
-                .filter(report ->
-                        report.player().position().computeSquaredDistance(center) <= (long) radiusBlocks * radiusBlocks)
-                .map(this::toPosition);
+    public List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks) {
+        var players = new ArrayList<PlayerPosition>();
+        for (AreaId areaId : AreaId.listAreasNear(center, radiusBlocks)) {
+            for (Report report : getPlayers(areaId).reports()) {
+                if (report.isNear(center, radiusBlocks)) {
+                    players.add(toPosition(report));
+                }
+            }
+        }
+        return players;
+    }
+
+    @Override
+    public boolean hasPlayerNear(BlockPosition center, int radiusBlocks) {
+        for (AreaId areaId : AreaId.listAreasNear(center, radiusBlocks)) {
+            for (Report report : getPlayers(areaId).reports()) {
+                if (report.isNear(center, radiusBlocks)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     @Override
@@ -122,10 +148,8 @@ public final class PositionFeed implements PlayerPositions {
         return context.nodeId().equals(placement.findOwner(areaId).orElse(null));
     }
 
-    private Stream<AreaPlayers> streamAreas(BlockPosition center, int radiusBlocks) {
-        return AreaId.listAreasNear(center, radiusBlocks).stream()
-                .map(playersByArea::get)
-                .filter(Objects::nonNull);
+    private AreaPlayers getPlayers(AreaId areaId) {
+        return playersByArea.getOrDefault(areaId, AreaPlayers.NONE);
     }
 
     private PlayerPosition toPosition(Report report) {

@@ -17,13 +17,13 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +77,10 @@ public final class EntityScheduler implements EntityTimer {
     private final ArrayDeque<TrackedChunk> loadQueue = new ArrayDeque<>();
 
     private final Map<ResourceId, TrackedChunk> trackedChunks = new HashMap<>();
-    private final NavigableSet<TrackedChunk> scheduledChunks = new TreeSet<>(
-            Comparator.comparingLong((TrackedChunk chunk) -> chunk.visitTick).thenComparing(chunk -> chunk.id));
+
+    /** An element is obsolete unless the key is its {@code visitTick}. */
+    private final NavigableMap<Long, List<TrackedChunk>> chunksByVisitTick = new TreeMap<>();
+
     private final WorkerContext worker;
     private final TickClock clock;
     private final PositionFeed positions;
@@ -107,19 +109,27 @@ public final class EntityScheduler implements EntityTimer {
             nextActivationTick = currentTick + ACTIVATION_INTERVAL_TICKS;
             activateChunks(currentTick);
         }
-        while (!scheduledChunks.isEmpty() && scheduledChunks.first().visitTick <= currentTick) {
-            TrackedChunk chunk = scheduledChunks.removeFirst();
-            chunk.visitTick = Motion.NO_TICK;
-            if (chunk.isVisited) {
-                requestVisit(chunk, currentTick + 1);
-            } else {
-                chunk.isVisited = true;
-                if (session.leases().findLease(chunk.id) == null) {
-                    loadQueue.add(chunk);
-                } else {
-                    startVisit(chunk, session);
+        while (!chunksByVisitTick.isEmpty() && chunksByVisitTick.firstKey() <= currentTick) {
+            Map.Entry<Long, List<TrackedChunk>> dueChunks = chunksByVisitTick.pollFirstEntry();
+            for (TrackedChunk chunk : dueChunks.getValue()) {
+                if (chunk.visitTick == dueChunks.getKey()) {
+                    startDueVisit(chunk, currentTick, session);
                 }
             }
+        }
+    }
+
+    private void startDueVisit(TrackedChunk chunk, long currentTick, StepContext session) {
+        chunk.visitTick = Motion.NO_TICK;
+        if (chunk.isVisited) {
+            requestVisit(chunk, currentTick + 1);
+            return;
+        }
+        chunk.isVisited = true;
+        if (session.leases().findLease(chunk.id) == null) {
+            loadQueue.add(chunk);
+        } else {
+            startVisit(chunk, session);
         }
     }
 
@@ -150,8 +160,7 @@ public final class EntityScheduler implements EntityTimer {
     /** Returns the due edits of a chunk that a visit has loaded, and schedules its next visit. */
     List<EntityEdit> planEdits(TrackedChunk tracked, Chunk chunk) {
         long currentTick = clock.getCurrentTick();
-        boolean isOwned = worker.nodeId()
-                .equals(worker.placement().findOwner(AreaId.ofChunk(tracked.id)).orElse(null));
+        boolean isOwned = isOwned(tracked.id);
         tracked.isActive = isOwned && hasPlayerNear(tracked.id);
         EntitySchedule.Plan plan = tracked.schedule.planEdits(
                 worker.engine(),
@@ -163,11 +172,21 @@ public final class EntityScheduler implements EntityTimer {
         // Without either, the next entity that arrives from another worker changes the index.
         tracked.isActive &=
                 hasBit(entityMasks, tracked.id) || chunk.getEntities().size() > 0;
-        requestVisit(tracked, plan.nextCrossingTick());
+        long recheckTick = Motion.NO_TICK;
         if (tracked.isActive) {
-            requestVisit(tracked, Math.min(plan.nextStepTick(), currentTick + ACTIVE_RECHECK_TICKS));
+            recheckTick = Math.min(plan.nextStepTick(), currentTick + ACTIVE_RECHECK_TICKS);
         } else if (hasBit(travelerMasks, tracked.id)) {
-            requestVisit(tracked, currentTick + TRAVELER_RECHECK_TICKS);
+            recheckTick = currentTick + TRAVELER_RECHECK_TICKS;
+        }
+        requestVisit(tracked, Math.min(plan.nextCrossingTick(), recheckTick));
+        for (EntityEdit edit : plan.dueEdits()) {
+            if (edit instanceof EntityEdit.Crossing crossing
+                    && crossing.startedStepTick() != 0
+                    && isOwned(crossing.targetChunkId())) {
+                TrackedChunk target = trackChunk(crossing.targetChunkId());
+                target.schedule.expectArrival(crossing);
+                requestVisit(target, currentTick + 1);
+            }
         }
         return plan.dueEdits();
     }
@@ -211,6 +230,11 @@ public final class EntityScheduler implements EntityTimer {
         }
     }
 
+    private boolean isOwned(ResourceId chunkId) {
+        return worker.nodeId()
+                .equals(worker.placement().findOwner(AreaId.ofChunk(chunkId)).orElse(null));
+    }
+
     private boolean hasPlayerNear(ResourceId chunkId) {
         return positions.hasPlayerNearChunk(
                 chunkId,
@@ -241,9 +265,8 @@ public final class EntityScheduler implements EntityTimer {
     /** Keeps a scheduled visit that is earlier. */
     private void requestVisit(TrackedChunk chunk, long tick) {
         if (tick < chunk.visitTick) {
-            scheduledChunks.remove(chunk);
             chunk.visitTick = tick;
-            scheduledChunks.add(chunk);
+            chunksByVisitTick.computeIfAbsent(tick, _ -> new ArrayList<>()).add(chunk);
         }
     }
 }
