@@ -50,7 +50,7 @@ public record Motion(EntityPosition start, long startTick, List<Segment> segment
         }
 
         EntityPosition computeEnd(EntityPosition origin) {
-            return computePosition(origin, durationTicks);
+            return new EntityPosition(origin.x() + deltaX, origin.y() + deltaY, origin.z() + deltaZ);
         }
 
         private static boolean isValidDelta(long delta) {

@@ -2,6 +2,7 @@ package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
@@ -38,10 +39,12 @@ public interface MachineIndex {
                 return Optional.empty();
             }
             ResourceId chunkId = chunk.getId();
-            boolean hasTraveler = chunk.getEntities().asMap().values().stream()
-                    .map(entity -> entity.motion().computeEnd().getChunkId())
-                    .anyMatch(endId -> Math.abs(endId.getChunkX() - chunkId.getChunkX()) > 1
-                            || Math.abs(endId.getChunkZ() - chunkId.getChunkZ()) > 1);
+            boolean hasTraveler = false;
+            for (EntityState entity : chunk.getEntities().asMap().values()) {
+                ResourceId endId = entity.motion().computeEnd().getChunkId();
+                hasTraveler |= Math.abs(endId.getChunkX() - chunkId.getChunkX()) > 1
+                        || Math.abs(endId.getChunkZ() - chunkId.getChunkZ()) > 1;
+            }
             return Optional.of(new Entry(chunkId, ENTITIES_INDEX, new Machine.Schedule(2, hasTraveler ? 1 : 0)));
         }
 

@@ -148,9 +148,11 @@ public final class RecordApplier {
                 resource instanceof Chunk chunk ? MachineIndex.Entry.ofBlockUpdates(chunk) : Optional.empty();
         entry.applyDelta(outline, delta);
         boolean setsMachine = false;
+        boolean setsEntity = false;
         boolean setsContainer = false;
         for (Mutation mutation : delta.mutations()) {
-            setsMachine |= mutation instanceof Mutation.SetMachine || MachineIndex.Entry.affectsEntities(mutation);
+            setsMachine |= mutation instanceof Mutation.SetMachine;
+            setsEntity |= MachineIndex.Entry.affectsEntities(mutation);
             setsContainer |= mutation instanceof Mutation.SetContainer;
         }
         if (setsContainer) {
@@ -162,10 +164,10 @@ public final class RecordApplier {
         }
         if (resource instanceof Chunk chunk) {
             compactor.checkChunk(chunk);
-            boolean changesIndex = setsMachine || !previousUpdates.equals(MachineIndex.Entry.ofBlockUpdates(chunk));
-            if (changesIndex && entry.partition.machines.updateChunk(chunk)) {
+            boolean changesMachines = setsMachine || !previousUpdates.equals(MachineIndex.Entry.ofBlockUpdates(chunk));
+            if ((changesMachines || setsEntity) && entry.partition.machines.updateChunk(chunk)) {
                 entry.dirtyParts |= CacheEntry.MACHINES;
-                reads.publishAreaChange(entry.partition, AreaId.ofChunk(entry.getId()));
+                reads.publishAreaChange(entry.partition, AreaId.ofChunk(entry.getId()), !changesMachines);
             }
         }
     }

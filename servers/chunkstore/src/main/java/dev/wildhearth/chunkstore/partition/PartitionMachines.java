@@ -10,12 +10,12 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of one partition. All of them are in memory, and in {@link Table#MACHINES} as of the last flush. */
@@ -121,14 +121,13 @@ public final class PartitionMachines {
     }
 
     private static List<MachineIndex.Entry> listEntries(Chunk chunk) {
-        Stream<MachineIndex.Entry> machines = chunk.getMachines().int2ObjectEntrySet().stream()
-                .map(machine -> new MachineIndex.Entry(
-                        chunk.getId(), machine.getIntKey(), machine.getValue().schedule()));
-        return Stream.concat(
-                        machines,
-                        Stream.concat(
-                                MachineIndex.Entry.ofBlockUpdates(chunk).stream(),
-                                MachineIndex.Entry.ofEntities(chunk).stream()))
-                .toList();
+        var entries = new ArrayList<MachineIndex.Entry>();
+        for (Int2ObjectMap.Entry<Machine> machine : chunk.getMachines().int2ObjectEntrySet()) {
+            entries.add(new MachineIndex.Entry(
+                    chunk.getId(), machine.getIntKey(), machine.getValue().schedule()));
+        }
+        MachineIndex.Entry.ofBlockUpdates(chunk).ifPresent(entries::add);
+        MachineIndex.Entry.ofEntities(chunk).ifPresent(entries::add);
+        return entries;
     }
 }

@@ -7,19 +7,21 @@ import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.runtime.Connection;
-import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.AreaId;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 
 /** Accepts {@link ReadProtocol} connections, and tells them which areas' machines have changed. */
 public final class ReadService implements PartitionTable.Listener {
-    /** Every worker gets every notification. A change after a quiet period is sent at once. */
+    /** Every worker gets every notification. */
     private static final Duration NOTIFICATION_INTERVAL = Duration.ofMillis(100);
+
+    /**
+     * Mobs empty and fill chunks all the time. An area's owner follows its own entities, and needs a notification only for
+     * those that another worker has added. See journal/design/entity-load.md.
+     */
+    private static final Duration ENTITY_NOTIFICATION_INTERVAL = Duration.ofSeconds(4);
 
     private static final Duration LOG_CHECK_PERIOD = Duration.ofMillis(500);
 
@@ -27,15 +29,16 @@ public final class ReadService implements PartitionTable.Listener {
     private static final int MAX_LEADERLESS_CHECKS = 4;
 
     private final StoreContext context;
-    private final Pacer notificationPacer;
+    private final AreaNotifier machineNotifier;
+    private final AreaNotifier entityNotifier;
     private final Set<Connection<ReadProtocol.Response>> connections = new LinkedHashSet<>();
     private final Set<Connection<ReadProtocol.Response>> watchers = new LinkedHashSet<>();
-    private final Map<Partition, LongOpenHashSet> changedAreas = new LinkedHashMap<>();
     private long leaderlessCheckCount;
 
     public ReadService(StoreContext context, ResourceLoader loader, TerrainChecksums checksums) {
         this.context = context;
-        notificationPacer = new Pacer(context.getLoop(), NOTIFICATION_INTERVAL, this::sendChanges);
+        machineNotifier = new AreaNotifier(context.getLoop(), NOTIFICATION_INTERVAL, this::sendToWatchers);
+        entityNotifier = new AreaNotifier(context.getLoop(), ENTITY_NOTIFICATION_INTERVAL, this::sendToWatchers);
         context.getLoop().scheduleRepeating(LOG_CHECK_PERIOD, this::checkLogLeader);
         context.partitions().addListener(this);
         context.node()
@@ -66,11 +69,8 @@ public final class ReadService implements PartitionTable.Listener {
         watchers.remove(connection);
     }
 
-    public void publishAreaChange(Partition partition, AreaId areaId) {
-        if (partition.isServed()) {
-            changedAreas.computeIfAbsent(partition, _ -> new LongOpenHashSet()).add(areaId.mortonCode());
-            notificationPacer.requestRun();
-        }
+    public void publishAreaChange(Partition partition, AreaId areaId, boolean concernsOnlyEntities) {
+        (concernsOnlyEntities ? entityNotifier : machineNotifier).addArea(partition, areaId);
     }
 
     @Override
@@ -78,12 +78,6 @@ public final class ReadService implements PartitionTable.Listener {
         if (partition.isServed()) {
             sendToWatchers(listAreas(partition));
         }
-    }
-
-    private void sendChanges() {
-        changedAreas.forEach((partition, areas) -> sendToWatchers(
-                new ReadProtocol.AreasChanged(partition.index, partition.getPosition(), false, areas.toLongArray())));
-        changedAreas.clear();
     }
 
     private void sendToWatchers(ReadProtocol.Response message) {
