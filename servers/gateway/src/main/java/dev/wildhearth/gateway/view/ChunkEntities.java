@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The entities of a chunk that some viewer shows. Unlike the chunk's contents, they are never evicted. */
 final class ChunkEntities {
-    /** Each receives the id of every entity that appears in {@link #getEntities}, changes there or leaves it. */
-    private final List<LongConsumer> listeners = new ArrayList<>(2);
+    interface Listener {
+        /** The entity has appeared in {@link #getEntities}, changed there or left it. */
+        void onEntityChanged(long entityId, boolean isPresent);
+    }
+
+    private final List<Listener> listeners = new ArrayList<>(2);
 
     /** Has only the entities, their departures, their containers and their public data. */
     private Chunk chunk;
@@ -54,12 +58,12 @@ final class ChunkEntities {
         return chunk.getContainer(chunk.getEntities().findKey(entityId));
     }
 
-    void addListener(LongConsumer listener) {
+    void addListener(Listener listener) {
         listeners.add(listener);
     }
 
     /** Returns whether no listener remains. */
-    boolean removeListener(LongConsumer listener) {
+    boolean removeListener(Listener listener) {
         listeners.remove(listener);
         return listeners.isEmpty();
     }
@@ -107,10 +111,10 @@ final class ChunkEntities {
         if (entity == null) {
             entitiesById.remove(entityId);
         } else {
-            entitiesById.put(entityId, PublicEntity.of(chunk, key, entity));
+            entitiesById.put(entityId, new PublicEntity(chunk, key, entity));
         }
-        for (LongConsumer listener : listeners) {
-            listener.accept(entityId);
+        for (Listener listener : listeners) {
+            listener.onEntityChanged(entityId, entity != null);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.protocol.EntityUpdate;
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
@@ -10,13 +11,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class EntityView {
     /** The bytes of updates after which a flush loads no further chunk. */
     private static final int LOAD_BYTES_PER_FLUSH = 32 << 10;
 
-    private final class Cell implements LongConsumer {
+    private final class Cell implements ChunkEntities.Listener {
         final ChunkEntry entry;
 
         /** Null until the chunk is loaded. */
@@ -47,14 +48,18 @@ final class EntityView {
         /** What the client was told. */
         boolean isCurrent;
 
+        // Whether changedCells and uncheckedCells have this cell.
+        boolean isChanged;
+        boolean isUnchecked;
+
         Cell(ChunkEntry entry) {
             this.entry = entry;
         }
 
         @Override
-        public void accept(long entityId) {
+        public void onEntityChanged(long entityId, boolean isPresent) {
             // An entity that comes and goes while the link is congested must not occupy memory.
-            if (shownEntities.containsKey(entityId) || getEntities(this).containsKey(entityId)) {
+            if (isPresent || shownEntities.containsKey(entityId)) {
                 changedIds.add(entityId);
             } else {
                 changedIds.remove(entityId);
@@ -62,8 +67,22 @@ final class EntityView {
             if (changedCells.isEmpty()) {
                 flushRequester.run();
             }
-            changedCells.add(this);
-            uncheckedCells.add(this);
+            markChanged();
+            markUnchecked();
+        }
+
+        void markChanged() {
+            if (!isChanged) {
+                isChanged = true;
+                changedCells.add(this);
+            }
+        }
+
+        void markUnchecked() {
+            if (!isUnchecked) {
+                isUnchecked = true;
+                uncheckedCells.add(this);
+            }
         }
     }
 
@@ -77,10 +96,10 @@ final class EntityView {
     private final Runnable flushRequester;
     private final Map<ResourceId, Cell> cells = new LinkedHashMap<>();
     private final Set<Cell> loadingCells = new LinkedHashSet<>();
-    private final Set<Cell> changedCells = new LinkedHashSet<>();
+    private final List<Cell> changedCells = new ArrayList<>();
 
     /** The cells that are stale, or may have become so. */
-    private final Set<Cell> uncheckedCells = new LinkedHashSet<>();
+    private final List<Cell> uncheckedCells = new ArrayList<>();
 
     private final Long2ObjectMap<PublicEntity> shownEntities = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Transit> transits = new LinkedHashMap<>();
@@ -157,7 +176,7 @@ final class EntityView {
                     var cell = new Cell(cache.retainEntry(chunkId));
                     allowance.chargeSubscription();
                     loadingCells.add(cell);
-                    uncheckedCells.add(cell);
+                    cell.markUnchecked();
                     return cell;
                 }));
         cells.values().removeIf(cell -> {
@@ -182,10 +201,10 @@ final class EntityView {
             }
             if (tryLoadCell(cell)) {
                 loadingCells.remove(cell);
-                changedCells.add(cell);
+                cell.markChanged();
                 cell.changedIds.addAll(getEntities(cell).keySet());
                 int cellBytes = getEntities(cell).values().stream()
-                        .mapToInt(entity -> entity.createUpdate(null).getSerializedSize())
+                        .mapToInt(entity -> entity.getFullUpdate().getSerializedSize())
                         .sum();
                 allowance.chargeBytes(cellBytes);
                 byteCount += cellBytes;
@@ -212,9 +231,7 @@ final class EntityView {
     }
 
     private void compareCells(FrameBuilder frame, EntityUpdates.Builder message) {
-        List<Cell> comparedCells = List.copyOf(changedCells);
-        changedCells.clear();
-        for (Cell cell : comparedCells) {
+        for (Cell cell : changedCells) {
             cell.changedIds.forEach((long entityId) -> {
                 if (!getEntities(cell).containsKey(entityId)) {
                     startTransit(entityId, cell);
@@ -222,15 +239,14 @@ final class EntityView {
             });
             frame.includePosition(cell.entry.getPosition());
         }
-        for (Cell cell : comparedCells) {
+        changedCells.removeIf(cell -> {
             cell.changedIds.removeIf((long entityId) -> {
                 PublicEntity entity = getEntities(cell).get(entityId);
                 return entity == null || tryShowEntity(entity, message);
             });
-            if (!cell.changedIds.isEmpty()) {
-                changedCells.add(cell);
-            }
-        }
+            cell.isChanged = !cell.changedIds.isEmpty();
+            return !cell.isChanged;
+        });
     }
 
     /** Returns false while the client has the entity in another chunk that still stores it, because one of the two lags. */
@@ -240,9 +256,10 @@ final class EntityView {
         if (shown != null && !shown.chunkId().equals(entity.chunkId()) && !wasInTransit) {
             return false;
         }
-        if (!entity.equals(shown)) {
-            shownEntities.put(entity.id(), entity);
-            message.addUpdates(entity.createUpdate(shown));
+        shownEntities.put(entity.id(), entity);
+        EntityUpdate update = shown == null ? entity.getFullUpdate() : shown.findUpdateTo(entity);
+        if (update != null) {
+            message.addUpdates(update);
         }
         return true;
     }
@@ -316,10 +333,11 @@ final class EntityView {
     private void reportStatuses(EntityUpdates.Builder message, boolean hasHeldContainers) {
         if (hasHeldContainers || seenFrontierChangeCount != frontier.getChangeCount()) {
             seenFrontierChangeCount = frontier.getChangeCount();
-            uncheckedCells.addAll(cells.values());
+            cells.values().forEach(Cell::markUnchecked);
         }
         uncheckedCells.removeIf(cell -> {
             setStatus(cell, !hasHeldContainers && isCurrent(cell), message);
+            cell.isUnchecked = !cell.isCurrent;
             return cell.isCurrent;
         });
     }
@@ -329,13 +347,14 @@ final class EntityView {
         ResourceId chunkId = cell.entry.chunkId;
         return isCompletionReported
                 && cell.entities != null
-                && !changedCells.contains(cell)
+                && !cell.isChanged
                 && !frontier.isStale(chunkId)
                 && cache.isSettled(cell.entry)
-                && transits.keySet().stream()
-                        .noneMatch(entityId -> requireNonNull(shownEntities.get((long) entityId))
-                                .chunkId()
-                                .equals(chunkId));
+                && (transits.isEmpty()
+                        || transits.keySet().stream()
+                                .noneMatch(entityId -> requireNonNull(shownEntities.get((long) entityId))
+                                        .chunkId()
+                                        .equals(chunkId)));
     }
 
     private static void setStatus(Cell cell, boolean isCurrent, EntityUpdates.Builder message) {

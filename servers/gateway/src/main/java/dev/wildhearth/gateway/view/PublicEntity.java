@@ -13,16 +13,44 @@ import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.ResourceId;
 import org.jspecify.annotations.Nullable;
 
-/** What viewers see of an entity in one chunk. Each change replaces the object. {@code motion} encodes {@code path}. */
-record PublicEntity(long id, ResourceId chunkId, Motion path, EntityMotion motion, EntityDescription description) {
-    static PublicEntity of(Chunk chunk, int key, EntityState entity) {
-        EntityDescription.Builder description =
+/** What viewers see of an entity in one chunk. Each change replaces the object. */
+final class PublicEntity {
+    private final long id;
+    private final ResourceId chunkId;
+    private final Motion path;
+    private final EntityMotion motion;
+    private final EntityDescription description;
+    private final EntityUpdate fullUpdate;
+
+    /** Stands for this object in its predecessor. A reference to it would let a stalled viewer retain all later versions. */
+    private final Object identity = new Object();
+
+    /** Most viewers go from this object to the same successor, so they share the comparison and the update. */
+    private @Nullable Object successorIdentity;
+
+    private @Nullable EntityUpdate successorUpdate;
+
+    PublicEntity(Chunk chunk, int key, EntityState entity) {
+        EntityDescription.Builder builder =
                 EntityDescription.newBuilder().setType(entity.type()).setOwnerId(entity.ownerId());
         EntityTable table = chunk.getEntities();
         table.listDataKeys(key, BlockDataTable.PUBLIC_PREFIX)
-                .forEach(dataKey -> description.putData(dataKey, ByteString.copyFrom(table.getValue(key, dataKey))));
-        return new PublicEntity(
-                entity.id(), chunk.getId(), entity.motion(), encodeMotion(entity.motion()), description.build());
+                .forEach(dataKey -> builder.putData(dataKey, ByteString.copyFrom(table.getValue(key, dataKey))));
+        id = entity.id();
+        chunkId = chunk.getId();
+        path = entity.motion();
+        motion = encodeMotion(path);
+        description = builder.build();
+        fullUpdate =
+                createUpdate().setMotion(motion).setDescription(description).build();
+    }
+
+    long id() {
+        return id;
+    }
+
+    ResourceId chunkId() {
+        return chunkId;
     }
 
     /** Returns the block in which a rule would find the entity at {@code tick}. */
@@ -30,19 +58,34 @@ record PublicEntity(long id, ResourceId chunkId, Motion path, EntityMotion motio
         return path.computePosition(tick).clampToChunk(chunkId).toBlockPosition();
     }
 
-    /** Returns the update for a client that has {@code previous}, or no copy. */
-    EntityUpdate createUpdate(@Nullable PublicEntity previous) {
-        EntityUpdate.Builder update = EntityUpdate.newBuilder()
+    /** Returns the update for a client that has no copy. */
+    EntityUpdate getFullUpdate() {
+        return fullUpdate;
+    }
+
+    /** Returns the update that turns a client's copy of this object into {@code next}, or null if they are equal. */
+    @Nullable
+    EntityUpdate findUpdateTo(PublicEntity next) {
+        if (!next.identity.equals(successorIdentity)) {
+            EntityUpdate.Builder update = next.createUpdate();
+            if (!path.equals(next.path)) {
+                update.setMotion(next.motion);
+            }
+            if (!description.equals(next.description)) {
+                update.setDescription(next.description);
+            }
+            boolean isChanged = update.hasMotion() || update.hasDescription() || !chunkId.equals(next.chunkId);
+            successorUpdate = isChanged ? update.build() : null;
+            successorIdentity = next.identity;
+        }
+        return successorUpdate;
+    }
+
+    private EntityUpdate.Builder createUpdate() {
+        return EntityUpdate.newBuilder()
                 .setEntityId(id)
                 .setChunkX(chunkId.getChunkX())
                 .setChunkZ(chunkId.getChunkZ());
-        if (previous == null || !motion.equals(previous.motion)) {
-            update.setMotion(motion);
-        }
-        if (previous == null || !description.equals(previous.description)) {
-            update.setDescription(description);
-        }
-        return update.build();
     }
 
     private static EntityMotion encodeMotion(Motion motion) {
