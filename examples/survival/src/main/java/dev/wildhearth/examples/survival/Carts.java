@@ -3,12 +3,11 @@ package dev.wildhearth.examples.survival;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.Inventory;
-import dev.wildhearth.api.QueryTransaction;
+import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
-import java.nio.ByteBuffer;
 
 /** Chests that roll when a player pushes them, and that anyone in reach may use meanwhile. They need no entity rule. */
 final class Carts {
@@ -45,15 +44,15 @@ final class Carts {
         moveSlot(transaction.openContainer(cart), slotIndex, transaction.getActorInventory());
     }
 
-    /** Replies with the type and count of each used slot, as 32-bit integers. */
-    static void listSlots(QueryTransaction transaction, Entity cart, int unusedArgument) {
-        Inventory container = cart.getContainer();
-        ByteBuffer reply = ByteBuffer.allocate(2 * Integer.BYTES * container.getUsedSlotCount());
-        for (int slotIndex = 0; slotIndex < container.getUsedSlotCount(); slotIndex++) {
-            reply.putInt(container.getSlot(slotIndex).type())
-                    .putInt(container.getSlot(slotIndex).count());
+    /** The owner gets the contents and the price back, and the cart no longer counts toward their quota. */
+    static void dismantleCart(ActionTransaction transaction, Entity cart, int unusedArgument) {
+        if (cart.getOwnerId() != transaction.getActor().playerId()) {
+            transaction.requirePermission(Actor.ADMIN_PERMISSION);
         }
-        transaction.setReply(reply.array());
+        Inventory inventory = transaction.getActorInventory();
+        transaction.removeEntity(cart).forEach(inventory::addItems);
+        transaction.declareCreated(PRICE);
+        inventory.addItems(PRICE);
     }
 
     private static void moveSlot(Inventory source, int slotIndex, Inventory target) {

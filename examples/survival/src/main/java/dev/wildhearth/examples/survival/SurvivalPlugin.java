@@ -17,7 +17,7 @@ public final class SurvivalPlugin implements GamePlugin {
     static final int PUSH_CART_ACTION_ID = 1805;
     static final int DEPOSIT_ACTION_ID = 1806;
     static final int WITHDRAW_ACTION_ID = 1807;
-    static final int LIST_CART_QUERY_ID = 1808;
+    static final int DISMANTLE_CART_ACTION_ID = 1808;
     static final int DROP_ONE_ACTION_ID = 1809;
 
     static final int BONE = 71_800;
@@ -27,14 +27,14 @@ public final class SurvivalPlugin implements GamePlugin {
         registry.addItem(ItemDefinition.of(BONE, "bone"));
         registry.addAction(DROP_ACTION_ID, new SimpleAction(Drops::dropSlot));
         registry.addAction(DROP_ONE_ACTION_ID, new SimpleAction(Drops::dropOneItem));
-        registry.addAction(PICK_UP_ACTION_ID, new TargetedRule<>(Drops.TYPE, Drops::pickUp));
-        registry.addAction(ATTACK_ACTION_ID, new TargetedRule<>(Zombies.TYPE, Zombies::attackZombie));
+        registry.addAction(PICK_UP_ACTION_ID, new TargetedRule(Drops.TYPE, Drops::pickUp));
+        registry.addAction(ATTACK_ACTION_ID, new TargetedRule(Zombies.TYPE, Zombies::attackZombie));
         registry.addAction(SPAWN_ZOMBIE_ACTION_ID, new SimpleAction(Zombies::spawnZombie));
         registry.addAction(BUILD_CART_ACTION_ID, new SimpleAction(Carts::buildCart));
-        registry.addAction(PUSH_CART_ACTION_ID, new TargetedRule<>(Carts.TYPE, Carts::pushCart));
-        registry.addAction(DEPOSIT_ACTION_ID, new TargetedRule<>(Carts.TYPE, Carts::depositSlot));
-        registry.addAction(WITHDRAW_ACTION_ID, new TargetedRule<>(Carts.TYPE, Carts::withdrawSlot));
-        registry.addQuery(LIST_CART_QUERY_ID, new TargetedRule<>(Carts.TYPE, Carts::listSlots));
+        registry.addAction(PUSH_CART_ACTION_ID, new TargetedRule(Carts.TYPE, Carts::pushCart));
+        registry.addAction(DEPOSIT_ACTION_ID, new TargetedRule(Carts.TYPE, Carts::depositSlot));
+        registry.addAction(WITHDRAW_ACTION_ID, new TargetedRule(Carts.TYPE, Carts::withdrawSlot));
+        registry.addAction(DISMANTLE_CART_ACTION_ID, new TargetedRule(Carts.TYPE, Carts::dismantleCart));
         registry.addEntityRule(1810, Drops.TYPE, 200, 64, Drops::expireDrop);
         registry.addEntityRule(1811, Zombies.TYPE, 10, 32, Zombies::stepZombie);
         registry.addLoginRule(1812, Health::initializePlayer);

@@ -1,20 +1,19 @@
 package dev.wildhearth.examples.survival;
 
+import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.api.Rule;
-import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.BlockPosition;
 import java.nio.ByteBuffer;
 
 /**
- * An action or query on one entity of {@code entityType} that is in the player's reach. The payload is the entity's id (64
+ * An action on one entity of {@code entityType} that is in the player's reach. The payload is the entity's id (64
  * bits), the x, y and z of the client's hint, and one argument (32 bits each).
  */
-record TargetedRule<T extends Transaction & Authorization>(int entityType, Body<T> body)
-        implements Rule<TargetedRule.Target, T> {
+record TargetedRule(int entityType, Body body) implements Rule<TargetedRule.Target, ActionTransaction> {
     static final int PAYLOAD_BYTES = Long.BYTES + 4 * Integer.BYTES;
 
     /** A hint may be outdated, but must not make the worker lease a distant chunk. */
@@ -22,8 +21,8 @@ record TargetedRule<T extends Transaction & Authorization>(int entityType, Body<
 
     record Target(long entityId, BlockPosition hint, int argument) {}
 
-    interface Body<T> {
-        void apply(T transaction, Entity entity, int argument);
+    interface Body {
+        void apply(ActionTransaction transaction, Entity entity, int argument);
     }
 
     @Override
@@ -49,7 +48,7 @@ record TargetedRule<T extends Transaction & Authorization>(int entityType, Body<
     }
 
     @Override
-    public void apply(Target target, T transaction) {
+    public void apply(Target target, ActionTransaction transaction) {
         Entity entity = transaction.getEntity(target.entityId(), target.hint());
         transaction.requireReach(entity.getBlockPosition());
         if (entity.getType() != entityType) {

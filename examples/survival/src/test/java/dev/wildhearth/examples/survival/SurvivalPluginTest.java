@@ -169,14 +169,32 @@ class SurvivalPluginTest {
                 .isEqualTo(Outcome.SAVED);
         world.advanceTicks(200);
         assertThat(world.getEntityPosition(cartId).toBlockPosition()).isEqualTo(createPosition(42));
-        assertThat(world.runQuery(createPlayer(2, 42), SurvivalPlugin.LIST_CART_QUERY_ID, encodeTarget(cartId, 42, 0)))
-                .containsExactly(0, 0, 0, GOLD.type(), 0, 0, 0, 7);
         assertThat(runOnEntity(createPlayer(2, 42), SurvivalPlugin.WITHDRAW_ACTION_ID, cartId, 42, -1)
                         .reason())
                 .startsWith("slot is empty");
         assertThat(runOnEntity(createPlayer(2, 42), SurvivalPlugin.WITHDRAW_ACTION_ID, cartId, 42, 0))
                 .isEqualTo(Outcome.SAVED);
         assertThat(world.countPlayerItems(2, GOLD.type())).isEqualTo(7);
+    }
+
+    @Test
+    void returnsADismantledCartAndItsContentsOnlyToItsOwner() {
+        Actor owner = createPlayer(1, 10);
+        world.giveItems(1, ItemStack.of(NaturalBlocks.LOG, 5));
+        long cartId = spawnEntity(owner, SurvivalPlugin.BUILD_CART_ACTION_ID, 0);
+        world.giveItems(1, GOLD);
+        assertThat(runOnEntity(owner, SurvivalPlugin.DEPOSIT_ACTION_ID, cartId, 10, 0))
+                .isEqualTo(Outcome.SAVED);
+
+        assertThat(runOnEntity(createPlayer(2, 10), SurvivalPlugin.DISMANTLE_CART_ACTION_ID, cartId, 10, 0)
+                        .reason())
+                .startsWith("missing permission");
+        assertThat(runOnEntity(owner, SurvivalPlugin.DISMANTLE_CART_ACTION_ID, cartId, 10, 0))
+                .isEqualTo(Outcome.SAVED);
+
+        assertThat(world.listEntities()).isEmpty();
+        assertThat(world.countPlayerItems(1, GOLD.type())).isEqualTo(7);
+        assertThat(world.countPlayerItems(1, NaturalBlocks.LOG)).isEqualTo(5);
     }
 
     private static TestWorld createWorld(Quotas quotas) {
