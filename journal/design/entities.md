@@ -23,13 +23,32 @@ None of the rejected options was built, so they have no measurements.
 | How do positions travel? | Whole lists, four times a second, for a worker's areas and their neighbors | Differences need repair after each failure and each change of the placement. |
 | How do views change? | Each flush compares the changed chunks with what the client has, by id. | Per-chunk change logs can lose one half of a crossing on a slow link. |
 | When does a logout rule run after a gateway's crash? | With the next login. A marker in the player record makes the two alternate. | A timeout needs an index of online players. |
+| How does a client open a container? | It sends the list of entities whose containers it wants, and each flush compares their slots with the client's. | A change log for each container, as for blocks, ends at each crossing. Open and close requests race with refusals, which took three sets in the SDK for blocks. |
+| What is stale? | A chunk's entities with their containers | A status for each entity cannot say that a spawn is missing. |
+| How large is a worker's index? | Two bits for each chunk in its own areas, and one entry of a primitive map for each area of the world | Objects for each chunk, and for each area of all workers, were the first design. Listing only areas near players needs a watch protocol that tells entities from machines. |
 
 The checker's invariant came first. Its forged histories include a copy that a later edit removes, a crossing at two positions, and a reused id.
 
+## Undo across crossings
+
+The first undo named an entity by its chunk and key, and reverted crossings like any edit. It could not return stolen items to a cart that
+had moved on, and it followed items through at most 16 crossings. Reverting a crossing was also futile, since the restored motion crossed again.
+
+| Option | Result |
+|---|---|
+| Select the later crossings too | Not built. A wandering mob adds thousands of edits, and any other player's deposit on the way blocks the chain. |
+| Map each location to the entity's present chunk | Not built. The journal stores locations, and the entity moves between two commands. |
+| Present the entity as a resource | Built. `EntityDeltas` moves its mutations into deltas of their own, in which a move cancels out. The planner, the tracer and the journal needed no new case. |
+
+That needs deltas which name their entity and order its changes, so an edit that changes one ends with `SetEntityVersion`. Crossings and
+wandering, which are most commits, have none. The same version replaces the pause for entities: a step treats one with a version above the last
+that the command read as overwritten. Pausing its present chunk instead would leave a pause behind whenever a player moved it during an interrupted command.
+
+Locating entities for each step scanned the whole trail once per step. It now takes one scan per pass, and a short one when the hints are 2 s old.
+
 ## Figures
 
-All are from the simulator, whose time is not real, with one seed each. No benchmark on real processes has entities yet, and
-`standard.yaml` has not been compared.
+These are from the simulator, whose time is not real, with one seed each.
 
 | Measure | Result | Test |
 |---|---|---|
@@ -52,13 +71,15 @@ The 28 bytes are more than the few that were planned: the tick takes 6 and the s
 - **Dropping stolen items hid them from an undo.** A spawn counted as a payment, so the player who picked them up was a protected buyer. An entity that
   is spawned to hold the items is now their container.
 - **A client's computed position is no valid hint,** because it runs ahead of the crossing's commit. Updates therefore name the storing chunk.
+- **Workers competed for a chunk without end.** A worker that had set one motion in another's area then followed every entity of that chunk, and
+  mobs always have a next crossing. One seed of 300 missed its liveness timeout, at four edits a second in the town. A worker now follows only its own entities there.
+- **The checker rejected every completed teleport,** because saving the position removes a reserved key. No seed had teleports until mobs made them.
 
 Without the transits of `EntityView`, a viewer of 20 mobs saw as few as 13 while a store was paused. Without the stored tick, a paused worker saved steps twice.
 
 ## Open
 
-- An undo does not follow an entity across crossings that are not selected. It would need to read the entity's history as one resource.
 - A gateway subscribes to the whole state of each chunk within 4 of a viewer of entities, and fetches its terrain again if it had only the blocks.
-  It encodes updates for each viewer.
-- Stores and workers keep one index entry for each chunk with entities in memory, without a limit.
-- Entities' chunks are loaded outside the window that limits machines' loads, and no step of overload slows entities in particular.
+- Stores keep one index entry for each chunk with entities in memory, as they do for machines.
+- The audit trail has no index by entity, so each round of an undo's tracing that involves one scans all partitions.
+- A chunk keeps its last departures until the next one, however old they are.

@@ -123,7 +123,7 @@ public class EditBenchmark extends Microbenchmark {
         return new WorkerSession(
                 worker,
                 new BlockUpdateScheduler(worker, new TickClock(loop, cluster.getWorldClock())),
-                (_, _) -> {},
+                (_, _, _) -> {},
                 new RolloutFollower(worker, _ -> Optional.empty()),
                 new SessionId(1));
     }
