@@ -45,6 +45,6 @@ public interface Environment {
     default void onEntityDue(ResourceId chunkId, long entityId, long dueTick) {}
 
     default PlayerPositions getPlayerPositions() {
-        return PlayerPositions.NONE;
+        return PlayerPositions.createEmpty();
     }
 }

@@ -8,7 +8,9 @@ import java.util.Optional;
 /** The online players, as far as the worker or test fixture that runs a rule knows them. */
 public interface PlayerPositions {
     /** Has no player. */
-    PlayerPositions NONE = new TestPlayerPositions();
+    static PlayerPositions createEmpty() {
+        return new TestPlayerPositions();
+    }
 
     /** Returns whether gateways report all players within {@code radiusBlocks} of {@code center} to this worker. */
     boolean coversRadius(BlockPosition center, int radiusBlocks);

@@ -113,7 +113,7 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 cluster,
                 (source, commitPosition, messages) -> {},
-                new RuleInputs(() -> VersionGate.BASE_VERSION, PlayerPositions.NONE),
+                new RuleInputs(() -> VersionGate.BASE_VERSION, PlayerPositions.createEmpty()),
                 new SuspendedOwners(loop, cluster.getWorldClock(), cluster),
                 new UndoOperationWatch(loop, cluster, new PrometheusMetrics()),
                 new EditFailures(loop, new PrometheusMetrics(), () -> {

@@ -169,7 +169,7 @@ class EntitySchedulingTest {
     void leavesAChunksLeaseWithItsOwnerAfterOtherWorkersHaveSetOneMotionThere() {
         world.mobRule = (mob, transaction) -> {
             if (!mob.isMoving()) {
-                mob.moveTo(createPosition(mob.getPosition().x() < 80 * 256 ? 84 : 76), 2 + mob.getId() % 5);
+                mob.moveTo(createPosition(mob.getPosition().x() < 80 * 256 ? 84 : 76), (double) (2 + mob.getId() % 5));
             }
         };
         script.saveEdit(
