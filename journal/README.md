@@ -49,6 +49,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 
 - [Chunk store](design/chunk-store.md)
 - [The audit trail as the long log](design/audit-trail.md)
+- [Searching the audit trail by time](design/audit-time-index.md)
 - [The cost of a small write (E8), and write stalls (E10)](design/write-cost.md)
 - [Keeping a store's resources encoded](design/encoded-cache.md)
 - [Bulk loads, and what the benchmarks could not show](design/bulk-load.md)

@@ -65,6 +65,27 @@ In a profile of a smaller run, half of the stores' allocation during the rebuild
 rows. Hashing was a third, mostly for merging terrain. Decoding rows straight from the frame's buffer is the next thing to try. Also, `readValues`
 looks each absent row up twice, because RocksDB's Java `multiGet` does not tell absence from failure.
 
+## Group commit
+
+The wiped store of a quarter of `repair.yaml` completed 13 partitions a second, against 6 at full size, so most of a partition's time did not depend on its size.
+A wall-clock profile showed the store's one writing thread 76% busy, and otherwise waiting for the loop. Each ingested file takes five syncs, and a partition about 22 in all.
+`CopyWriteBatcher` now ingests the files of all running copies in one call, and writes their rows in one batch. The empty copies of a wiped store are one write too.
+
+Each figure is one run with 65,536 chunks of 25 KB. Other commits lie between the two runs under load, so their latencies cannot be attributed.
+
+| | Before | After |
+|---|--:|--:|
+| Without players, on busy shared CPUs: first to last copy | 11.1 s | 5.3 s, and 4.6 s with the one write |
+| 3,000 players, servers on 6 cores: first to last copy | 19.2 s | 16.4 s |
+| The same: until redundancy; worst `ack` p99 | 26.5 s; 308 ms | 21.4 s; 68 ms |
+
+Under that load the servers then used 5.6 of their 6 cores. Of the stores' time, the loops took 25%, compilers 24%, hashing 17%, and reading and writing pages 15%.
+
+- **Wrong guess: that hashing decoded blocks would be cheaper than merging and recompressing them.** Decoding a chunk's 12 sections takes 170 µs. A merge takes 46 µs
+  for one changed section, 11 µs if that was air, and 180 µs for five.
+- At full size, before the group commit, the stores ran 183 collections of 384 ms. Received pages are now decoded from one reused array, and a merge copies unchanged
+  sections once. Neither was measured.
+
 ## A replaced store's vote
 
 In simulator seed 81001692, a copy with a wrong row was the source of a replacement while both other stores were down. The two wrong copies
