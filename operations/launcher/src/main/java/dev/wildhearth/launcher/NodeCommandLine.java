@@ -107,12 +107,13 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.add("-Xmx" + heapMib + "m");
         command.addAll(getCollectorOptions(settings.collector()));
         int collectorThreadCount = Math.clamp(heapMib / HEAP_MIB_PER_COLLECTOR_THREAD, 2, 4);
-        // A gateway's cycles delay its replies through a burst of collector threads, and through class unloading. A
-        // single
-        // thread keeps up wherever it has a core. See journal/design/gateway-memory.md.
+        // A burst of collector threads delays a gateway's replies, and one thread keeps up wherever it has a core.
+        // See journal/design/gateway-memory.md.
         boolean isGateway = nodeId.role() == Role.GATEWAY;
         command.add("-XX:ConcGCThreads=" + (isGateway && !isCrowded() ? 1 : collectorThreadCount));
-        if (isGateway) {
+        if (isGateway || nodeId.role() == Role.LOCK || nodeId.role() == Role.COMMITLOG) {
+            // These load no plug-in. Unloading prolongs the stall of their loops in each cycle; see
+            // journal/design/node-links.md.
             command.add("-XX:-ClassUnloadingWithConcurrentMark");
         }
         command.add("-XX:ParallelGCThreads=" + collectorThreadCount);
