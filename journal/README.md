@@ -42,6 +42,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Ending a crashed worker's session early](design/crashed-workers.md)
 - [One batch timer per edit, and what a worker's cycles go to](design/batch-timers.md)
 - [One pacing rule, and what makes the tail](design/pacing.md)
+- [What workers and replicas spend on a message](design/node-links.md)
 - [Trade-offs in the edit path](design/worker-trade-offs.md)
 - [Edits without an answer](design/unanswered-edits.md)
 

@@ -24,6 +24,11 @@ public interface EventLoop {
         return 0;
     }
 
+    /** Returns how late recent timers have run on average. It rises when the loop or its processor is busy. */
+    default long getTimerLagNanos() {
+        return 0;
+    }
+
     /** Runs {@code task} after the input that is already being processed. Only this method is thread-safe. */
     void execute(Runnable task);
 

@@ -6,6 +6,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.Role;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,38 @@ class PacerTest {
         simulation.runFor(Duration.ofSeconds(answerSeconds - 1));
         pacer.recordAnswer();
         simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(runSeconds).containsExactly(0L, expectedSeconds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, 100, false, 10",
+        "true, 200, false, 16",
+        "true, 5000, false, 20",
+        "true, 5000, true, 30",
+        "false, 5000, false, 10"
+    })
+    void elasticIntervalGrowsWithTimerLagUpToOneInterval(
+            boolean isElastic, long lagMicros, boolean awaitsAnswer, long expectedSeconds) {
+        var laggingLoop = (EventLoop) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {EventLoop.class},
+                (_, method, arguments) -> method.getName().equals("getTimerLagNanos")
+                        ? (Object) (1000 * lagMicros)
+                        : method.invoke(loop, arguments));
+        var laggingPacer = new Pacer(laggingLoop, Duration.ofSeconds(10), this::recordRun);
+        if (isElastic) {
+            var _ = laggingPacer.withElasticInterval();
+        }
+
+        laggingPacer.requestRun();
+        simulation.runFor(Duration.ofSeconds(1));
+        if (awaitsAnswer) {
+            laggingPacer.awaitAnswer();
+        }
+        laggingPacer.requestRun();
+        simulation.runFor(Duration.ofSeconds(60));
 
         assertThat(runSeconds).containsExactly(0L, expectedSeconds);
     }

@@ -81,7 +81,8 @@ final class Leader {
         firstIndex = core.getLastIndex() + 1;
         Duration batchInterval = raft.settings().batchInterval();
         appendPacer = createPacer(batchInterval, this::appendProposals)
-                .withName(raft.node().nodeId().role() + "_batch");
+                .withName(raft.node().nodeId().role() + "_batch")
+                .withElasticInterval();
         heartbeatPacer = createPacer(batchInterval, this::sendHeartbeats);
         commitNoticePacer =
                 createPacer(COMMIT_NOTICE_INTERVAL, this::sendCommitNotices).withName("commit_notice");

@@ -86,6 +86,11 @@ public final class FaultInjector {
         }
 
         @Override
+        public long getTimerLagNanos() {
+            return delegate.getTimerLagNanos();
+        }
+
+        @Override
         public long getWallClockMillis() {
             return delegate.getWallClockMillis() + offsetMillis;
         }

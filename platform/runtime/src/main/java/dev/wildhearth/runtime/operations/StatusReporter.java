@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Collects a node's status from its server and its files, for the operations port and as metrics. */
 public record StatusReporter(NodeContext context, Server server, FileMonitor files, Path restartLockFile) {
@@ -71,6 +72,8 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
         Metrics metrics = context.metrics();
         metrics.getGauge("cluster_version", "The cluster version that this node has activated")
                 .set(context.getClusterVersion());
+        metrics.getGauge("event_loop_timer_lag_microseconds", "How late recent timers have run on average")
+                .set(TimeUnit.NANOSECONDS.toMicros(context.loop().getTimerLagNanos()));
         metrics.getGauge("node_problems", "Reasons for which the node cannot save edits; /status lists them")
                 .set(listProblems().size());
         metrics.getGauge(

@@ -29,6 +29,12 @@ public final class NettyEventLoop implements EventLoop, Closeable {
     /** Tasks yield to socket I/O and timers after this long. */
     private static final Duration TASK_QUANTUM = Duration.ofMillis(1);
 
+    /** A busy loop runs this many timers in about a second. */
+    private static final int LAG_SAMPLE_COUNT = 256;
+
+    /** Bounds what one pause of the process adds to {@link #timerLagNanos}. */
+    private static final long MAX_LAG_SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
+
     private final AffinityGroup affinityGroup = new AffinityGroup();
     private final SingleThreadIoEventLoop nettyLoop;
     private final Consumer<Throwable> failureHandler;
@@ -37,6 +43,9 @@ public final class NettyEventLoop implements EventLoop, Closeable {
     private final Runnable drainTask = this::drainTasks;
     private final Queue<ExecutorService> threadPools = new ConcurrentLinkedQueue<>();
     private final long originNanos = System.nanoTime() - Duration.ofDays(365).toNanos();
+    /** An exponentially weighted mean. */
+    private long timerLagNanos;
+
     /** No callback runs once this is set, by a failure or by {@link #close}. */
     private volatile boolean isTerminated;
 
@@ -76,6 +85,11 @@ public final class NettyEventLoop implements EventLoop, Closeable {
     @Override
     public long getWallClockMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public long getTimerLagNanos() {
+        return timerLagNanos;
     }
 
     @Override
@@ -209,6 +223,8 @@ public final class NettyEventLoop implements EventLoop, Closeable {
 
         @Override
         public void run() {
+            long lagNanos = Math.clamp(getMonotonicNanos() - deadlineNanos, 0, MAX_LAG_SAMPLE_NANOS);
+            timerLagNanos += (lagNanos - timerLagNanos) / LAG_SAMPLE_COUNT;
             runCallback(task);
             if (periodNanos > 0 && !isCancelled) {
                 // Counting from the deadline keeps the rate exact. After a missed run, the schedule restarts.

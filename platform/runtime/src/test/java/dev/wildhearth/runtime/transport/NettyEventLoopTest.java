@@ -35,6 +35,21 @@ class NettyEventLoopTest {
     }
 
     @Test
+    void boundsLagOfTimersThatWaitForBusyLoop() {
+        var lagNanos = new CompletableFuture<Long>();
+        loop.execute(() -> {
+            IntStream.range(0, 2000).forEach(_ -> loop.schedule(Duration.ZERO, () -> {}));
+            loop.schedule(Duration.ZERO, () -> lagNanos.complete(loop.getTimerLagNanos()));
+            long endNanos = loop.getMonotonicNanos() + Duration.ofMillis(20).toNanos();
+            while (loop.getMonotonicNanos() < endNanos) {
+                Thread.onSpinWait();
+            }
+        });
+
+        assertThat(lagNanos.join()).isBetween(4_900_000L, 5_000_000L);
+    }
+
+    @Test
     void completesBlockingTasksInOrder() {
         var results = new ArrayList<Integer>();
         var lastFailure = new CompletableFuture<Exception>();

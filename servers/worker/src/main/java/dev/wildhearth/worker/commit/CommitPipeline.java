@@ -50,7 +50,8 @@ public final class CommitPipeline {
         this.leases = leases;
         openBatch = new BatchBuilder(worker, leases);
         pacer = new Pacer(worker.loop(), worker.settings().batchInterval(), this::closeDueBatch)
-                .withName("worker_batch");
+                .withName("worker_batch")
+                .withElasticInterval();
     }
 
     public boolean isFull() {
