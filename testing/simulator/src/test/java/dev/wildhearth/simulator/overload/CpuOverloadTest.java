@@ -11,6 +11,7 @@ import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -155,6 +156,28 @@ class CpuOverloadTest {
 
             assertThat(phase.getMaxLatency()).isGreaterThan(Duration.ofMillis(3900));
             assertThat(phase.getFailedCount()).as("failures: %s", phase).isZero();
+        }
+    }
+
+    /** The workers save about 850 edits per second, so the backlog drains more slowly than some players' grows by chance. */
+    @Test
+    @KnownBug(id = "hang-29", failure = "failures near the capacity")
+    void refusesNoEditAfterOutageNearCapacity() {
+        try (var cluster = new TestCluster()) {
+            var load = new OpenLoopLoad(cluster, PLAYER_COUNT);
+            slowDownRole(cluster, Role.WORKER);
+
+            OpenLoopLoad.Phase phase = load.startPhase(750, Duration.ofSeconds(20));
+            cluster.runMillis(2000);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(ClusterNode::pauseProcess);
+            cluster.runMillis(3000);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(ClusterNode::ensureRunning);
+            cluster.runMillis(15_000);
+            load.waitUntilResolved();
+
+            assertThat(phase.getFailedCount())
+                    .as("failures near the capacity: %s", phase)
+                    .isZero();
         }
     }
 
