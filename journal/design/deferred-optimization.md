@@ -37,7 +37,7 @@ Each half had been tried alone. A low priority alone leaves hot methods in their
 
 | Nice value of C2 | Result |
 |---|---|
-| 19 | Eight elections without a fault, and a worker's round trip of 483 ms. Presumably a preempted compiler thread holds a lock of the JVM. A load that needs C2's code to fit the cores would also never get it. |
-| 8 (chosen) | |
+| 19 | See below. A load that needs C2's code to fit the cores would never get it. Two elections during the recovery may also come from a compiler thread that was preempted with a lock of the JVM. |
+| 8 (chosen) | C2 keeps about a tenth of a saturated core. It was chosen by that calculation. |
 | Low at first, and normal later | Not built. Raising a priority needs a privilege. |
 | One CPU for all C2 threads while the machine is saturated | Not built. It is reversible, but every other thread would have to avoid that CPU. |

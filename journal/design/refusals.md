@@ -48,3 +48,4 @@ A backlog that stays level is no longer refused.
 |---|---|
 | A third of the silence timeout while edits await replies | A stall of the player's own link for 3 s then ends the connection, and 30 chunks were sent again (`LinkPacingTest`). Rejected. |
 | After that time, connect to another gateway, and leave only if it answers first (chosen) | The slowest edit after a zone's power loss takes 2.8 to 3.2 s in the simulator. A client that knows one address still waits 6 s. |
+| The same, only if the connection's last edit was answered within 300 ms (since 0.5.0) | The previous row has a positive feedback. With 60,000 players and saturated bots, a cold start had about 600 extra logins a second for 50 s, presumably of clients that took an overload for a failure. A power loss follows prompt replies, and an overload slow ones. That run was not repeated. |

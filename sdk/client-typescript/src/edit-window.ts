@@ -49,6 +49,8 @@ interface PendingEdit {
 
 const MAX_PENDING_EDITS = 1024;
 const MAX_DURATION_MILLIS = 2 ** 31 - 1;
+/** Below the round trips of an overloaded gateway or client, which can be silent for seconds. */
+const MAX_PROMPT_ROUND_TRIP_MILLIS = 300;
 const MAX_PAYLOAD_BYTES = 8192;
 const MAX_EXPECTED_BLOCKS = 32;
 const MAX_EXPECTED_STACKS = 64;
@@ -71,6 +73,7 @@ export class EditWindow {
   private deadlineUnixMillis?: bigint;
   /** That of the last answered edit on this connection, or 0. */
   private roundTripMillis = 0;
+  private wasLastReplyPrompt = false;
 
   /** Sets the deadline of later edits, and of those that waited for the login, less their wait. */
   setDeadline(deadlineUnixMillis: bigint): void {
@@ -86,8 +89,9 @@ export class EditWindow {
     return this.pendingEdits.length;
   }
 
-  get awaitsReplies(): boolean {
-    return this.pendingEdits[0]?.isSent ?? false;
+  /** Whether edits await their replies on a connection that answered the last one promptly. */
+  get expectsPromptReply(): boolean {
+    return this.wasLastReplyPrompt && (this.pendingEdits[0]?.isSent ?? false);
   }
 
   addEdit(action: Action, origin?: Waypoint, onNumbered?: PendingEdit["onNumbered"]): Promise<EditResult> {
@@ -125,6 +129,7 @@ export class EditWindow {
     this.maxOutstandingEdits = BigInt(maxOutstandingEdits);
     this.creditSequenceNumber = 0n;
     this.roundTripMillis = 0;
+    this.wasLastReplyPrompt = false;
     this.lastPositionedNumber = lastAnsweredNumber;
     this.markAllUnsent();
   }
@@ -209,6 +214,7 @@ export class EditWindow {
     if (!status || index < 0) return;
     const [edit] = this.pendingEdits.splice(index, 1);
     if (edit?.lastSendMillis !== undefined) this.roundTripMillis = clampDuration(Date.now() - edit.lastSendMillis);
+    this.wasLastReplyPrompt = this.roundTripMillis <= MAX_PROMPT_ROUND_TRIP_MILLIS;
     edit?.resolve({ status, reason, sequenceNumber, payload });
   }
 

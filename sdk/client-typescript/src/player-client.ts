@@ -73,7 +73,7 @@ const MAX_CONTAINERS_PER_FRAME = 32;
 const MAX_POSE_STATE_BYTES = 32;
 const MAX_ENTITY_CONTAINERS = 8;
 const MAX_SILENT_TICKS = 5;
-/** After this silence, a client whose edits await their replies tries to reach another gateway. */
+/** After this silence, a client that expects a prompt reply tries to reach another gateway. */
 const MAX_BUSY_SILENT_TICKS = 2;
 /** TCP, TLS and WebSocket take three round trips, and a browser reports only the last. */
 const MAX_HANDSHAKE_TICKS = 10;
@@ -544,7 +544,7 @@ export class PlayerClient {
   private updateProbe(): void {
     this.probe?.close();
     const needsProbe = () =>
-      this.state === "connected" && this.edits.awaitsReplies && this.silentTickCount > MAX_BUSY_SILENT_TICKS;
+      this.state === "connected" && this.edits.expectsPromptReply && this.silentTickCount > MAX_BUSY_SILENT_TICKS;
     const address = needsProbe() ? this.gateways.findOtherAddress(this.connection?.address) : undefined;
     const onOpen = () => {
       if (!needsProbe()) return;

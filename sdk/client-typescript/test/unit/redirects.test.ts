@@ -5,6 +5,7 @@ import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/p
 import {
   ClientFrameSchema,
   Disconnect_Code,
+  Outcome,
   ServerFrameSchema,
   type ClientFrame,
 } from "../../src/generated/wildhearth/player_pb";
@@ -187,6 +188,8 @@ void test("leaves a silent gateway early while an edit waits, once another gatew
   const source = await acceptConnection();
   source.receive({ welcome: WELCOME });
   void client.submitEdit(placeBlock({ blockType: 1 }));
+  source.receive({ editReplies: [{ sequenceNumber: 1n, outcome: Outcome.SAVED }] });
+  void client.submitEdit(placeBlock({ blockType: 2 }));
   context.mock.timers.tick(3000);
   assert.equal(source.isClosed, false);
 
@@ -197,4 +200,18 @@ void test("leaves a silent gateway early while an edit waits, once another gatew
   assert.notEqual(probe.address, source.address);
   assert.deepEqual([source.isClosed, probe.isClosed], [true, true]);
   assert.deepEqual([target.address, target.frames[0]?.hello?.resume], [probe.address, true]);
+});
+
+void test("tries no other gateway early after a slow reply", async (context) => {
+  const { client, acceptConnection } = startClient(context);
+  const source = await acceptConnection();
+  source.receive({ welcome: WELCOME });
+  void client.submitEdit(placeBlock({ blockType: 1 }));
+  context.mock.timers.tick(1000);
+  source.receive({ editReplies: [{ sequenceNumber: 1n, outcome: Outcome.SAVED }] });
+  void client.submitEdit(placeBlock({ blockType: 2 }));
+
+  context.mock.timers.tick(4000);
+
+  await assert.rejects(acceptConnection());
 });

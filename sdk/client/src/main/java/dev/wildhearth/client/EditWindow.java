@@ -56,6 +56,9 @@ final class EditWindow {
 
     private static final String OVERLOAD_REASON = "the cluster is overloaded: max_wait_millis=";
 
+    /** Below the round trips of an overloaded gateway or client, which can be silent for seconds. */
+    private static final int MAX_PROMPT_ROUND_TRIP_MILLIS = 300;
+
     private final ListenerList listener;
     /** Edits without a sequence number, in submission order. */
     private final ArrayDeque<PendingEdit> queuedEdits = new ArrayDeque<>(4);
@@ -79,6 +82,8 @@ final class EditWindow {
     /** That of the last answered edit on this connection, or 0. */
     private int roundTripMillis;
 
+    private boolean wasLastReplyPrompt;
+
     EditWindow(ListenerList listener) {
         this.listener = listener;
     }
@@ -92,6 +97,7 @@ final class EditWindow {
         maxOutstandingEdits = welcome.getMaxOutstandingEdits();
         lastPositionedNumber = welcome.getLastSequenceNumber();
         roundTripMillis = 0;
+        wasLastReplyPrompt = false;
         markUnsentFrom(0);
     }
 
@@ -134,6 +140,11 @@ final class EditWindow {
 
     int getOutstandingCount() {
         return inFlightEdits.size() + unsentEdits.size();
+    }
+
+    /** Returns whether edits await their replies on a connection that answered the last one promptly. */
+    boolean expectsPromptReply() {
+        return wasLastReplyPrompt && getOutstandingCount() > 0;
     }
 
     boolean isInFlight(long sequenceNumber) {
@@ -200,6 +211,7 @@ final class EditWindow {
         if (pending != null) {
             edits.remove(pending);
             roundTripMillis = toMillis(nowNanos - pending.lastSendNanos);
+            wasLastReplyPrompt = roundTripMillis <= MAX_PROMPT_ROUND_TRIP_MILLIS;
             listener.onEditResolved(result);
             reportResult(pending, result);
         }

@@ -42,7 +42,7 @@ final class GatewayConnector {
     /** Longest interval without an outgoing frame, so that the gateway can detect a half-open connection. */
     private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /** While edits await their replies, the ping and the attempt at another gateway each follow this part of the silence timeout. */
+    /** While a prompt reply is expected, the ping and the attempt at another gateway each follow this part of the silence timeout. */
     private static final int BUSY_PING_DIVISOR = 6;
 
     private static final ClientFrame PING =
@@ -268,7 +268,7 @@ final class GatewayConnector {
     }
 
     /** The reply to a ping is timed from its sending, so a pause of this process does not end a healthy connection. */
-    void checkTimeouts(boolean awaitsReplies, long nowNanos) {
+    void checkTimeouts(boolean expectsPromptReply, long nowNanos) {
         if (attempt == null) {
             return;
         }
@@ -293,13 +293,13 @@ final class GatewayConnector {
                     && nowNanos - attempt.lastReceiveNanos
                             >= settings.silenceTimeout().toNanos()) {
                 reconnect("no frame received: silenceTimeout=" + settings.silenceTimeout());
-            } else if (awaitsReplies
+            } else if (expectsPromptReply
                     && replacement == null
                     && nowNanos - attempt.pingSendNanos >= busyPingTimeoutNanos) {
                 int otherIndex = gateways.selectOther(gatewayIndex);
                 replacement = otherIndex == gatewayIndex ? null : new Attempt(otherIndex);
             }
-        } else if (nowNanos - attempt.lastReceiveNanos >= (awaitsReplies ? busyPingTimeoutNanos : pingTimeoutNanos)
+        } else if (nowNanos - attempt.lastReceiveNanos >= (expectsPromptReply ? busyPingTimeoutNanos : pingTimeoutNanos)
                 || nowNanos - attempt.lastSendNanos >= KEEPALIVE_INTERVAL_NANOS) {
             attempt.isPingOutstanding = true;
             attempt.pingSendNanos = nowNanos;

@@ -271,7 +271,7 @@ public final class WildhearthClient {
                 : Math.min(RESEND_TIMEOUT_NANOS, settings.editTimeout().toNanos());
         long delayNanos = Math.min(editDelayNanos, connector.computeTimeoutDelayNanos(nowNanos));
         scheduler.schedule(Duration.ofNanos(Math.max(MIN_CHECK_DELAY_NANOS, delayNanos)), this::checkTimeouts);
-        connector.checkTimeouts(window.getOutstandingCount() > 0, nowNanos);
+        connector.checkTimeouts(window.expectsPromptReply(), nowNanos);
         if (isConnected && window.getOutstandingCount() > 0 && nowNanos - resendDeadlineNanos >= 0) {
             resendEdits();
         }

@@ -324,8 +324,27 @@ class WildhearthClientTest {
         assertThat(connection.isClosed).isFalse();
     }
 
-    private FakeConnection waitForReplacement() {
+    @Test
+    void triesNoOtherGatewayEarlyAfterSlowReply() {
+        submitEditAfterReply(Duration.ofSeconds(1));
+
+        network.advanceTime(Duration.ofSeconds(5));
+
+        assertThat(network.connections).hasSize(1);
+    }
+
+    private void submitEditAfterReply(Duration roundTrip) {
         client.submit(Actions.breakBlock(POSITION), results::add);
+        network.advanceTime(roundTrip);
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addEditReplies(EditReply.newBuilder()
+                        .setSequenceNumber(LAST_SEQUENCE_NUMBER + 1)
+                        .setOutcome(Outcome.SAVED)));
+        client.submit(Actions.breakBlock(POSITION), results::add);
+    }
+
+    private FakeConnection waitForReplacement() {
+        submitEditAfterReply(Duration.ofMillis(20));
         network.advanceTime(Duration.ofMillis(2500));
         assertThat(network.connections).hasSize(2);
         assertThat(connection.isClosed).isFalse();

@@ -16,7 +16,7 @@ public final class OptimizingCompiler {
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:TieredOldPercentage=100000000");
 
-    /** A sixth of an event loop's weight. With much less, C2 stalls the whole JVM whenever it is preempted with a lock. */
+    /** A sixth of an event loop's weight. With much less, a load that fits the CPUs only in optimized code would never get it. */
     private static final int NICE_VALUE = 8;
 
     private OptimizingCompiler() {}
