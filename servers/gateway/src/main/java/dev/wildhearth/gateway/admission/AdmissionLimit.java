@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway.admission;
 
 import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.QueueDelay;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -48,6 +49,7 @@ public final class AdmissionLimit {
     private long updateCount;
     private long windowMinNanos = Long.MAX_VALUE;
     private long previousWindowMinNanos = Long.MAX_VALUE;
+    private long lastDelayNanos;
     private long delayNanos;
     private int limit = INITIAL_LIMIT;
 
@@ -58,7 +60,7 @@ public final class AdmissionLimit {
      * Creates a limit that falls from half of {@code maxDelay} on, and is zero at {@code maxDelay}. With a
      * {@code maxDelay} of zero, it allows every admission.
      *
-     * @param standingDelayNanos returns the cluster's {@link dev.wildhearth.runtime.QueueDelay}
+     * @param standingDelayNanos returns the cluster's {@link QueueDelay}
      * @param playerCount returns the number of connections whose logins have started
      * @param isReserved returns whether this gateway's capacity is needed for another gateway's online players
      */
@@ -92,6 +94,11 @@ public final class AdmissionLimit {
         return limit;
     }
 
+    /** Returns whether the latest delay, before smoothing, exceeds the {@link QueueDelay} target. */
+    boolean areEditsQueued() {
+        return lastDelayNanos > QueueDelay.TARGET_NANOS;
+    }
+
     boolean allowsAdmission(int inProgressCount) {
         return maxDelayNanos == 0
                 || (inProgressCount < limit && allowance > 0)
@@ -109,9 +116,9 @@ public final class AdmissionLimit {
 
     /** Must be called once per {@link #UPDATE_PERIOD}. */
     void updateLimit(boolean hasWaitingPlayers, boolean hasWaitingViews) {
+        lastDelayNanos = Math.max(updateMedianDelayNanos(), standingDelayNanos.getAsLong());
         // One pause of a second must not stop the logins for many.
-        long sampleNanos =
-                Math.min(Math.max(updateMedianDelayNanos(), standingDelayNanos.getAsLong()), 4 * maxDelayNanos);
+        long sampleNanos = Math.min(lastDelayNanos, 4 * maxDelayNanos);
         delayNanos += (sampleNanos - delayNanos) / (sampleNanos > delayNanos ? RISE_DIVISOR : FALL_DIVISOR);
         double headroom = Math.clamp(2 - 2.0 * delayNanos / Math.max(1, maxDelayNanos), 0, 1);
         handshakes.updateRate(hasWaitingPlayers, headroom < 1);

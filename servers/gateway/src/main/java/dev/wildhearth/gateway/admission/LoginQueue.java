@@ -44,8 +44,10 @@ public final class LoginQueue {
     /** A login takes a few round trips and little work, so this many keep the workers busy. */
     static final int MAX_RESUMING_COUNT = 128;
 
-    /** Unlike logins of new players, the views of those who resume proceed under any load. */
     static final int MIN_LOADING_COUNT = 64;
+
+    /** Unlike logins of new players, the views of those who resume proceed under any load, but they yield to edits. */
+    private static final int LOADING_COUNT_WHILE_EDITS_QUEUE = 8;
 
     /** A step that takes longer waits for a slow client or a failed server, so it no longer counts as in progress. */
     static final Duration STEP_TIMEOUT = Duration.ofSeconds(2);
@@ -256,8 +258,7 @@ public final class LoginQueue {
     private boolean tryAdmitTicket() {
         if (!waitingResumptions.isEmpty() && resumptions.size() < MAX_RESUMING_COUNT) {
             waitingResumptions.getFirst().admit(Stage.RESUMING);
-        } else if (hasExpiredTicket(waitingViews, MAX_VIEW_DEFERRAL)
-                || (!waitingViews.isEmpty() && hasCapacityForView())) {
+        } else if (!waitingViews.isEmpty() && hasCapacityForView()) {
             Ticket ticket = waitingViews.getFirst();
             ticket.setStage(Stage.LOADING);
             ticket.listener.onViewAdmitted();
@@ -271,7 +272,14 @@ public final class LoginQueue {
     }
 
     private boolean hasCapacityForView() {
-        return waitingResumptions.isEmpty() && loads.size() < Math.max(MIN_LOADING_COUNT, limit.getLimit());
+        boolean isOverdue = hasExpiredTicket(waitingViews, MAX_VIEW_DEFERRAL);
+        if (!isOverdue && !waitingResumptions.isEmpty()) {
+            return false;
+        }
+        return loads.size()
+                < (limit.areEditsQueued()
+                        ? LOADING_COUNT_WHILE_EDITS_QUEUE
+                        : Math.max(MIN_LOADING_COUNT, limit.getLimit()));
     }
 
     private boolean hasCapacityForNewPlayer() {
