@@ -56,6 +56,7 @@ A first version multiplied the interval by up to three. It ran on four CPUs at 8
 | From 4 and 2 ms, doubled at 200 µs | 1,293 | 0.96 | 0.44 | 0.46 | 16.3, 126 |
 
 **The guess that a worker's cost follows its batches was wrong:** 60% fewer saved 5%. Replicas gain more. The tail, which was in the gateways' links, did not fall, so the adopted rule stops at twice the interval.
+**That final rule has not been timed.**
 
 ## A stall in each garbage collection
 
@@ -77,6 +78,8 @@ Replicas now run without it. Workers keep it, because they must unload replaced 
 | Address translation makes the code slow | `MADV_COLLAPSE` on the code cache, then the heap, then all other memory of running nodes without huge pages: a worker's loop took 0.82, 0.82, 0.83 and 0.83 of an untouched one's. |
 | Each process extracts its own copy of BoringSSL, so they share no cache lines | With one file, it had 5.2% of three workers' loops, against 5.9% of three others. |
 | Segments that are filled with zeros sync faster | A C program: 136 µs of CPU instead of 146 for 300 bytes, and 172 instead of 290 for 14 KB. Recycled segments have that gain already. `O_DIRECT` had 129 and 157. |
+
+Two runs compared lower priorities for stores, and pinning to pairs of CPUs. Both had about six cores of steal time, and showed nothing.
 
 ## Not built
 
