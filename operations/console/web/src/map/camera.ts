@@ -62,8 +62,13 @@ export class Camera {
   }
 
   fitWorld(): void {
-    this.scale = this.getMinScale();
-    this.moveTo({ x: this.worldSideBlocks / 2, z: this.worldSideBlocks / 2 });
+    this.fitSquare({ x: 0, z: 0 }, this.worldSideBlocks);
+  }
+
+  /** Shows the whole square whose lowest coordinates are `corner`. */
+  fitSquare(corner: Point, sideBlocks: number): void {
+    this.scale = this.getMinScale() * Math.max(1, this.worldSideBlocks / sideBlocks);
+    this.moveTo({ x: corner.x + sideBlocks / 2, z: corner.z + sideBlocks / 2 });
   }
 
   /** Returns the cells of side `cellBlocks` that are visible and inside the world. There is always at least one. */

@@ -18,7 +18,7 @@ import { TerrainLayer } from "./terrain-layer";
 const TILE_LOADER_COUNT = 2;
 const PLAYER_INTERVAL_MILLIS = 250;
 const BUSIEST_AREA_COUNT = 5;
-const AREA_SIDE_CHUNKS = 8;
+const AREA_SIDE_BLOCKS = 8 * CHUNK_SIDE;
 const NO_LEASES: Leases = { chunks: [], areas: [], edits: [], revocations: [] };
 const MAX_LEGEND_WORKERS = 12;
 const MAX_SCALE_BAR_PIXELS = 120;
@@ -134,10 +134,14 @@ function renderBusiestAreas(map: MapView, { edits }: Leases): void {
     .sort((first, second) => second.countPerSecond - first.countPerSecond)
     .slice(0, BUSIEST_AREA_COUNT);
   while (list.childElementCount > areas.length) list.lastElementChild?.remove();
+  const formatRange = (start: number) => `${start}–${start + AREA_SIDE_BLOCKS - 1}`;
   areas.forEach((area, index) => {
-    const center = { x: (area.x + AREA_SIDE_CHUNKS / 2) * CHUNK_SIDE, z: (area.z + AREA_SIDE_CHUNKS / 2) * CHUNK_SIDE };
+    const corner = { x: area.x * CHUNK_SIDE, z: area.z * CHUNK_SIDE };
     const button = list.querySelectorAll("button")[index] ?? list.appendChild(createElement("button", ""));
-    button.textContent = `${center.x}, ${center.z}: ${formatCount(area.countPerSecond)} edits/s`;
-    button.onclick = () => map.showPoint(center);
+    button.textContent = `${formatRange(corner.x)}, ${formatRange(corner.z)}: ${formatCount(area.countPerSecond)} edits/s`;
+    button.onclick = () => {
+      map.camera.fitSquare(corner, AREA_SIDE_BLOCKS);
+      map.requestDraw();
+    };
   });
 }

@@ -9,6 +9,7 @@ export interface Layer {
 }
 
 const KEY_STEP_PIXELS = 24;
+const CURSOR_RADIUS_PIXELS = 10;
 const KEY_PAN_PIXELS = 120;
 const KEY_DIRECTIONS: Partial<Record<string, [number, number]>> = {
   ArrowLeft: [-1, 0],
@@ -19,6 +20,18 @@ const KEY_DIRECTIONS: Partial<Record<string, [number, number]>> = {
 const DRAG_THRESHOLD_PIXELS = 4;
 const PIXELS_PER_WHEEL_LINE = 30;
 const WHEEL_PIXELS_PER_DOUBLING = 250;
+
+function drawCursor(context: CanvasRenderingContext2D, x: number, y: number): void {
+  for (const [color, halfWidth] of [
+    ["#0e1218", 2],
+    ["#ffffff", 1],
+  ] as const) {
+    const halfLength = CURSOR_RADIUS_PIXELS + halfWidth;
+    context.fillStyle = color;
+    context.fillRect(x - halfLength, y - halfWidth, 2 * halfLength, 2 * halfWidth);
+    context.fillRect(x - halfWidth, y - halfLength, 2 * halfWidth, 2 * halfLength);
+  }
+}
 
 /** A canvas of layers that the pointer can pan, zoom and click. */
 export class MapView {
@@ -31,6 +44,8 @@ export class MapView {
   private press?: { screenX: number; screenY: number; anchor: Point; isDragging: boolean };
   private readonly touches = new Map<number, [x: number, y: number]>();
   private isDrawRequested = false;
+  /** Whether the keyboard has moved `pointer` last, so that the browser shows no cursor there. */
+  private showsCursor = false;
 
   constructor(
     private readonly canvas: HTMLCanvasElement,
@@ -83,6 +98,7 @@ export class MapView {
       layer.draw(context);
       context.restore();
     }
+    if (this.showsCursor && this.pointer) drawCursor(context, ...this.pointer);
     const column = this.findHoveredColumn();
     const facts = column
       ? [`x ${column.x}, z ${column.z}`, ...layers.flatMap((layer) => layer.describePoint?.(column) ?? [])]
@@ -111,6 +127,7 @@ export class MapView {
     else if (["+", "=", "-"].includes(event.key)) this.camera.zoomBy(event.key === "-" ? 0.5 : 2);
     else if (event.key === "Enter" && column) this.onClick?.(column, event.shiftKey);
     else return;
+    this.showsCursor = true;
     event.preventDefault();
     this.requestDraw();
   }
@@ -151,6 +168,7 @@ export class MapView {
   private handleMove({ offsetX, offsetY }: PointerEvent): void {
     const { press, camera } = this;
     this.pointer = [offsetX, offsetY];
+    this.showsCursor = false;
     if (press)
       press.isDragging ||= Math.hypot(offsetX - press.screenX, offsetY - press.screenY) > DRAG_THRESHOLD_PIXELS;
     if (press?.isDragging) {

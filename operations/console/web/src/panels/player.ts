@@ -60,7 +60,9 @@ export function startPlayerPanel(map: MapView, world: WorldSummary): void {
     if (position) map.showPoint(position);
   };
   bindForm("player-search", () => {
+    const previousPlayer = player;
     player = getInput("player-id").value.trim();
+    if (player !== previousPlayer) getTypedElement("player-actions", HTMLFormElement).reset();
     getElement("player-actions").hidden = true;
     return findPlayer().then(() => "");
   });

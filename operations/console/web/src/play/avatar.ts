@@ -15,15 +15,16 @@ export function isChunkInView(position: Point, chunkX: number, chunkZ: number): 
   return distance <= VIEW_RADIUS_CHUNKS;
 }
 
-/** Returns whether the player can reach both the top block of `target` and the free position above it. */
+/** Returns whether the player can reach the free position of `target`. Under water, the ground may be further. */
 export function isWithinReach(client: PlayerClient, target: Point): boolean {
   const { position } = client;
   if (!position) return false;
   const column = findColumn(client, target);
-  const heights = column ? [column.y, getFreePosition(target, column).y] : [position.y];
-  return heights.every(
-    (y) => (target.x - position.x) ** 2 + (y - position.y) ** 2 + (target.z - position.z) ** 2 <= REACH_BLOCKS ** 2,
-  );
+  return canReach(position, column ? getFreePosition(target, column) : { ...target, y: position.y });
+}
+
+export function canReach(position: Position, target: Position): boolean {
+  return Math.hypot(target.x - position.x, target.y - position.y, target.z - position.z) <= REACH_BLOCKS;
 }
 
 export function findColumn(client: PlayerClient, { x, z }: Point): LoadedColumn | undefined {

@@ -15,11 +15,13 @@ import { createElement, getElement, getTypedElement, setText } from "../dom";
 import type { MapView } from "../map/map-view";
 import { getMaterialName, isContainer, STARTER_ITEMS } from "../materials";
 import {
+  canReach,
   describePosition,
   findColumn,
   getFreePosition,
   isWithinReach,
   moveToSurface,
+  REACH_BLOCKS,
   VIEW_RADIUS_CHUNKS,
 } from "./avatar";
 import { createAvatarLayer, createViewLayer } from "./play-layers";
@@ -149,11 +151,14 @@ export class PlayController {
     const { client, selectedType } = this;
     if (!client?.position) return;
     const column = findColumn(client, target);
+    const breaksBlock = isSecondary || getTypedElement("break-mode", HTMLInputElement).checked;
     if (!isWithinReach(client, target)) {
       this.walkTo(target);
     } else if (!column) {
       setText("play-message", "The chunk has not arrived yet.");
-    } else if (isSecondary || getTypedElement("break-mode", HTMLInputElement).checked) {
+    } else if ((breaksBlock || isContainer(column.type)) && !canReach(client.position, { ...target, y: column.y })) {
+      setText("play-message", `The ground, at y ${column.y}, is more than ${REACH_BLOCKS} blocks away.`);
+    } else if (breaksBlock) {
       this.submitEdit("Break block", breakBlock({ position: { ...target, y: column.y } }));
     } else if (isContainer(column.type)) {
       this.closeContainer();

@@ -40,6 +40,14 @@ async function clickColumn(page: Page, offsetX: number, button: "left" | "right"
   await page.mouse.up({ button });
 }
 
+function readCenterPixel(page: Page): Promise<number[]> {
+  return page
+    .locator("#map")
+    .evaluate((canvas: HTMLCanvasElement) => [
+      ...(canvas.getContext("2d")?.getImageData(canvas.width / 2, canvas.height / 2, 1, 1).data ?? []),
+    ]);
+}
+
 function findStack(page: Page, selector: string, name: string) {
   return page.locator(selector).getByRole("button", { name, exact: true });
 }
@@ -192,6 +200,15 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
       await page.setViewportSize(viewport);
       for (const selector of ["#zoom-in", "#fit-world", "#show-players", "summary", "#leave", "#map"])
         await page.click(selector, { trial: true });
+      await page.hover("#map");
+      await waitForText(page, "#pointer-details", "x ");
+      const [details, key] = await Promise.all(
+        ["#pointer-details", "#map-key"].map((id) => page.locator(id).boundingBox()),
+      );
+      assert.ok(details && key);
+      assert.ok(
+        details.y + details.height <= key.y || details.x + details.width <= key.x || key.x + key.width <= details.x,
+      );
       if (process.env.SCREENSHOT_DIRECTORY)
         await page.screenshot({
           path: join(process.env.SCREENSHOT_DIRECTORY, `${viewport.width}.png`),
@@ -239,6 +256,9 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
       await tab.tap("#map", { position: { x: 300, y: 300 } });
       await waitForText(tab, "#history-status", "the newest 0");
       await tab.press("#map", "Enter");
+      await waitForText(tab, "#history", /64 Planks in/);
+      await waitForText(tab, "#history", /1 Planks out/);
+      assert.deepEqual(await readCenterPixel(tab), [255, 255, 255, 255]);
       await tab.locator("#history button").first().click();
       await waitForText(tab, "#player-summary", "4000000000000000001 is online");
       await tab.fill("#ban-reason", "<i>theft & more");
@@ -251,6 +271,10 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
       await tab.click("#undo");
       await waitForText(tab, "#player-result", /Reverted [1-9]/);
       assert.equal(await takeCensus(), "0 items");
+      await tab.fill("#player-id", "5");
+      await tab.press("#player-id", "Enter");
+      await waitForText(tab, "#player-summary", "5 has never logged in");
+      assert.equal(await tab.inputValue("#ban-reason"), "");
       assert.match(await runCommand("unban --player 4000000000000000001"), /no longer banned/);
       await tab.close();
     },
@@ -272,8 +296,8 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
       dialogMessages.push(dialog.message());
       void dialog.accept();
     });
-    const entry = { timeMillis: 0, authorId: "5", blockCount: 0, blockTypes: [], slotCount: 1 };
-    await tab.route("**/api/history*", (route) => route.fulfill({ json: [entry] }));
+    const entry = { timeMillis: 0, authorId: "5", blockCount: 0, blockTypes: [], items: [] };
+    await tab.route("**/api/history*", (route) => route.fulfill({ json: { entries: [entry] } }));
     await tab.route("**/api/undo*", async (route) => {
       if (route.request().method() === "POST") {
         await tab.click("#grant-items");
@@ -431,6 +455,28 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     await waitForText(tab, "#play-message", /Deposit .*: saved/);
     assert.deepEqual(await tab.locator("#container button:enabled").allTextContents(), ["64"]);
     await findStack(tab, "#container", "Bricks × 64").waitFor();
+    await tab.close();
+  });
+
+  await context.test("continues a history beyond its first page", async () => {
+    const tab = await createPage();
+    await joinAsGuest(tab, 15);
+    await findStack(tab, "#inventory", "Chest × 4").click();
+    await clickLoadedColumn(tab, 1);
+    await waitForText(tab, "#play-message", "Place Chest: saved");
+    await clickColumn(tab, 1);
+    await tab.locator("#container button").first().waitFor();
+    for (let count = 64; count > 12; count--)
+      await findStack(tab, "#inventory", `Planks × ${count}`).click({ modifiers: ["Shift"] });
+    while (!(await tab.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true })))));
+    await tab.click("#leave");
+
+    await clickColumn(tab, 1);
+    await waitForText(tab, "#history-status", "the newest 50 ");
+    await tab.click("#older-history");
+
+    await tab.locator("#history li").nth(52).waitFor();
+    assert.equal(await tab.locator("#history li", { hasText: "1 Planks in" }).count(), 52);
     await tab.close();
   });
 

@@ -19,3 +19,10 @@ test("limits the visible range to the world", () => {
   camera.moveTo({ x: -5000, z: 1e9 });
   assert.deepEqual(camera.getVisibleRange(16), { x: 0, z: 6324, width: 1, depth: 1 });
 });
+
+test("shows a whole area from any earlier scale", () => {
+  const camera = new Camera(101_200, VIEWPORT);
+  camera.zoomBy(Infinity);
+  camera.fitSquare({ x: 1280, z: 2560 }, 128);
+  assert.deepEqual(camera.getVisibleRange(16), { x: 77, z: 159, width: 14, depth: 10 });
+});

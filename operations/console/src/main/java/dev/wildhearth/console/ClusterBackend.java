@@ -96,11 +96,15 @@ public final class ClusterBackend implements Backend, Closeable {
                 case "GET /api/player" -> Content.ofJson(observer.moderation.readPlayer(query));
                 case "GET /api/history" ->
                     Content.ofJson(observer.chunkHistory
-                            .fetchEntries(new ChunkRectangle(
-                                    query.getInt("x", 0, world.sideChunks() - 1),
-                                    query.getInt("z", 0, world.sideChunks() - 1),
-                                    1,
-                                    1))
+                            .fetchPage(
+                                    new ChunkRectangle(
+                                            query.getInt("x", 0, world.sideChunks() - 1),
+                                            query.getInt("z", 0, world.sideChunks() - 1),
+                                            1,
+                                            1),
+                                    query.getText("endVersion").isEmpty()
+                                            ? 0
+                                            : query.getLong("endVersion", 0, Long.MAX_VALUE))
                             .get(HISTORY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
                 case "POST /api/ban" -> Content.ofJson(observer.moderation.banPlayer(query));
                 case "POST /api/kick" ->
