@@ -51,6 +51,20 @@ export interface Players {
   players: (Point & { id: string })[];
 }
 
+export interface Entity {
+  id: string;
+  type: number;
+  ownerId: string;
+  hasContainer: boolean;
+  motion: { startX: number; startY: number; startZ: number; startTick: number; segments: number[] };
+}
+
+export interface Entities {
+  worldMillis: number;
+  entities: Entity[];
+  departedIds: string[];
+}
+
 export interface Leases {
   chunks: (Point & { worker: string; token: string; waiterCount: number })[];
   areas: (Point & { worker: string })[];

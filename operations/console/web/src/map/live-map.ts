@@ -1,8 +1,10 @@
 import { CHUNK_SIDE } from "@wildhearth/client";
-import { fetchJson, pollWhileVisible, type Leases, type Players, type WorldSummary } from "../api";
+import { fetchJson, pollWhileVisible, type Entities, type Leases, type Players, type WorldSummary } from "../api";
 import { createElement, createSwatch, formatCount, getElement, getTypedElement, setText } from "../dom";
 import { reportResult } from "../panels/errors";
 import { Camera } from "./camera";
+import { createEntityLayer } from "./entity-layer";
+import { EntityTracker } from "./entity-tracker";
 import { parseLocation } from "./location";
 import { MapView, type Layer } from "./map-view";
 import {
@@ -17,6 +19,7 @@ import { TerrainLayer } from "./terrain-layer";
 /** A browser opens six connections to a host, and the other polled requests need four. */
 const TILE_LOADER_COUNT = 2;
 const PLAYER_INTERVAL_MILLIS = 250;
+const ENTITY_INTERVAL_MILLIS = 500;
 const BUSIEST_AREA_COUNT = 5;
 const AREA_SIDE_BLOCKS = 8 * CHUNK_SIDE;
 const NO_LEASES: Leases = { chunks: [], areas: [], edits: [], revocations: [] };
@@ -29,6 +32,7 @@ export function startLiveMap(world: WorldSummary, findOwnPlayerId: () => string 
   const camera = new Camera(world.sideChunks * CHUNK_SIDE, canvas);
   const map = new MapView(canvas, camera);
   const terrain = new TerrainLayer(camera);
+  const entities = new EntityTracker();
   let leases = NO_LEASES;
   let players: Players["players"] = [];
 
@@ -38,6 +42,7 @@ export function startLiveMap(world: WorldSummary, findOwnPlayerId: () => string 
     "show-owners",
     createOwnerLayer(camera, () => leases),
   );
+  addOptionalLayer(map, "show-entities", createEntityLayer(map, entities));
   addOptionalLayer(
     map,
     "show-players",
@@ -73,6 +78,17 @@ export function startLiveMap(world: WorldSummary, findOwnPlayerId: () => string 
       renderBusiestAreas(map, leases);
     },
     createReporter("leases", () => (leases = NO_LEASES)),
+  );
+  void pollWhileVisible(
+    async () => {
+      if (!getTypedElement("show-entities", HTMLInputElement).checked) return;
+      entities.applyResponse(
+        await fetchJson<Entities>("entities", camera.getVisibleRange(CHUNK_SIDE)),
+        performance.now(),
+      );
+    },
+    createReporter("entities", () => entities.clearEntities()),
+    ENTITY_INTERVAL_MILLIS,
   );
   return map;
 }

@@ -12,7 +12,10 @@ const MIN_LABELED_AREA_PIXELS = 150;
 const MIN_BLOCK_GRID_SCALE = 14;
 
 export function getWorkerColor(worker: string, opacity = 1): string {
-  const index = Number(worker.slice(worker.indexOf("-") + 1));
+  return getDistinctColor(Number(worker.slice(worker.indexOf("-") + 1)), opacity);
+}
+
+export function getDistinctColor(index: number, opacity = 1): string {
   return `oklch(80% 0.16 ${195 + index * GOLDEN_ANGLE_DEGREES} / ${opacity})`;
 }
 

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawnSync } from "node:child_process";
 import { rmSync } from "node:fs";
-import { mkdtemp } from "node:fs/promises";
+import { copyFile, mkdir, mkdtemp, readdir } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -11,8 +11,10 @@ import { promisify } from "node:util";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { protocol } from "@wildhearth/client";
 import { chromium, type Page, type Route } from "playwright-core";
+import type { Entities } from "../../src/api";
 
 const COMMAND = fileURLToPath(new URL("../../../../../wildhearth", import.meta.url));
+const EXAMPLE_DIRECTORY = join(COMMAND, "../examples/survival/target");
 const WORLD_NAME = "<b>world";
 const TIMEOUT_MILLIS = 90_000;
 const TEST_TIMEOUT_MILLIS = 600_000;
@@ -477,6 +479,49 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
 
     await tab.locator("#history li").nth(52).waitFor();
     assert.equal(await tab.locator("#history li", { hasText: "1 Planks in" }).count(), 52);
+    await tab.close();
+  });
+
+  await context.test("shows a stored entity, and moves a marker in every frame", async () => {
+    const pluginDirectory = join(parentDirectory, "plugins");
+    await mkdir(pluginDirectory);
+    for (const name of await readdir(EXAMPLE_DIRECTORY))
+      if (name.endsWith(".jar")) await copyFile(join(EXAMPLE_DIRECTORY, name), join(pluginDirectory, "survival.jar"));
+    await runCommand(`plugins deploy --from ${pluginDirectory}`);
+    const tab = await createPage();
+    let dropsFirstSlot = false;
+    await tab.routeWebSocket(/\/play/, (socket) => {
+      const server = socket.connectToServer();
+      socket.onMessage((message) => {
+        const frame = fromBinary(protocol.ClientFrameSchema, Buffer.from(message));
+        if (dropsFirstSlot)
+          for (const edit of frame.edits) Object.assign(edit, { actionId: 1800, payload: new Uint8Array(4) });
+        server.send(Buffer.from(toBinary(protocol.ClientFrameSchema, frame)));
+      });
+    });
+    await joinAsGuest(tab, 16);
+    dropsFirstSlot = true;
+    await tab.click("#grant-items");
+    await hoverColumn(tab, 0);
+    await waitForText(tab, "#pointer-details", /entity \d+, type 1, owner 4000000000000000016/);
+    await tab.click("#leave");
+
+    // Every response has the same time and motion, so only the page's own clock can move the marker.
+    await tab.route("**/api/entities*", async (route) => {
+      const response = (await (await route.fetch()).json()) as Entities;
+      for (const { motion } of response.entities)
+        Object.assign(motion, { startTick: 0, segments: [65_536, 0, 0, 2000] });
+      await route.fulfill({ json: { ...response, worldMillis: 0 } });
+    });
+    await tab.waitForResponse(/entities/);
+    await tab.waitForResponse(/entities/);
+    const images = new Set<string>();
+    for (let count = 0; count < 10; count++) {
+      await tab.evaluate(() => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))));
+      images.add(await tab.locator("#map").evaluate((canvas: HTMLCanvasElement) => canvas.toDataURL()));
+    }
+    assert.ok(images.size >= 8, `imageCount=${images.size}`);
+    await tab.unrouteAll({ behavior: "ignoreErrors" });
     await tab.close();
   });
 

@@ -82,6 +82,8 @@ public final class ClusterBackend implements Backend, Closeable {
                 case "GET /api/content" -> Content.ofJson(awaitResult(observer.contentNames.fetchResult()));
                 case "GET /api/metrics" -> Content.ofJson(awaitResult(observer.metrics.fetchResult()));
                 case "GET /api/players" -> Content.ofJson(awaitResult(observer.players.fetchPlayers(parseView(query))));
+                case "GET /api/entities" ->
+                    Content.ofJson(awaitResult(observer.entities.fetchEntities(parseView(query))));
                 case "GET /api/leases" -> Content.ofJson(awaitResult(observer.leases.fetchLeases(parseView(query))));
                 case "GET /api/terrain/generated" -> Content.ofBytes(renderGeneratedTile(query));
                 case "GET /api/terrain/current" ->

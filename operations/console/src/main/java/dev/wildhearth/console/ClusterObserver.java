@@ -9,6 +9,7 @@ import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.cluster.store.StoreReadClient;
 import dev.wildhearth.console.map.CurrentTerrain;
+import dev.wildhearth.console.map.EntityLayer;
 import dev.wildhearth.console.map.LeaseLayer;
 import dev.wildhearth.console.map.PlayerLayer;
 import dev.wildhearth.launcher.Cluster;
@@ -56,6 +57,7 @@ final class ClusterObserver implements Closeable {
     final PlayerLayer players;
     final LeaseLayer leases;
     final CurrentTerrain terrain;
+    final EntityLayer entities;
     final Moderation moderation;
     final ChunkHistory chunkHistory;
 
@@ -91,6 +93,7 @@ final class ClusterObserver implements Closeable {
         chunkHistory = new ChunkHistory(stores);
         leases = new LeaseLayer(context, placement);
         terrain = new CurrentTerrain(world, context.loop()::execute, reader::readResource);
+        entities = new EntityLayer(terrain::fetchEntities, lockService::fetchWorldMillis);
     }
 
     @Override

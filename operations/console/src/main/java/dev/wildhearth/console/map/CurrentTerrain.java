@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Reads tiles of the edited terrain from chunk stores, at a bounded rate for all viewers together. A chunk's terrain is
- * transferred only when its block version has changed. Thread-safe.
+ * transferred only when its block version has changed. The same reads yield its entities. Thread-safe.
  */
 public final class CurrentTerrain {
     public static final int TILE_SIDE = 64;
@@ -32,6 +32,8 @@ public final class CurrentTerrain {
     }
 
     private record VersionedSurface(long blockVersion, Surface surface) {}
+
+    private record ChunkSummary(Surface surface, EntityLayer.ChunkEntities entities) {}
 
     private static final int TILE_SIDE_CHUNKS = TILE_SIDE / BlockPosition.CHUNK_SIDE;
     private static final long CHUNK_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
@@ -45,7 +47,7 @@ public final class CurrentTerrain {
     private final Semaphore pendingChunkPermits = new Semaphore(MAX_PENDING_CHUNKS);
     private final Cache<ResourceId, VersionedSurface> surfaces =
             Caffeine.newBuilder().maximumSize(MAX_CACHED_CHUNKS).build();
-    private final AsyncCache<ResourceId, Surface> recentReads =
+    private final AsyncCache<ResourceId, ChunkSummary> recentReads =
             Caffeine.newBuilder().expireAfterWrite(Duration.ofMillis(800)).buildAsync();
     private long nextReadNanos = System.nanoTime();
 
@@ -66,8 +68,8 @@ public final class CurrentTerrain {
             int offsetZ = index / TILE_SIDE_CHUNKS;
             var chunkId = ResourceId.ofChunk(tileX * TILE_SIDE_CHUNKS + offsetX, tileZ * TILE_SIDE_CHUNKS + offsetZ);
             if (world.contains(chunkId)) {
-                copies.add(recentReads
-                        .get(chunkId, (_, _) -> fetchSurface(chunkId))
+                copies.add(fetchSummary(chunkId)
+                        .thenApply(ChunkSummary::surface)
                         .thenAccept(surface ->
                                 tile.copyColumns(surface, offsetX * surface.side(), offsetZ * surface.side())));
             }
@@ -76,14 +78,23 @@ public final class CurrentTerrain {
                 .thenApply(_ -> tile.bytes());
     }
 
-    private CompletableFuture<Surface> fetchSurface(ResourceId chunkId) {
+    public CompletableFuture<EntityLayer.ChunkEntities> fetchEntities(ResourceId chunkId) {
+        return fetchSummary(chunkId).thenApply(ChunkSummary::entities);
+    }
+
+    private CompletableFuture<ChunkSummary> fetchSummary(ResourceId chunkId) {
+        return recentReads.get(chunkId, (_, _) -> readSummary(chunkId));
+    }
+
+    private CompletableFuture<ChunkSummary> readSummary(ResourceId chunkId) {
         if (!pendingChunkPermits.tryAcquire()) {
             throw new ClusterException("too many unanswered chunk reads: limit=" + MAX_PENDING_CHUNKS);
         }
         Executor pacedExecutor =
                 CompletableFuture.delayedExecutor(reserveDelayNanos(), TimeUnit.NANOSECONDS, readerExecutor);
         return readChunk(chunkId, false, pacedExecutor)
-                .thenCompose(this::refreshSurface)
+                .thenCompose(state -> refreshSurface(state)
+                        .thenApply(surface -> new ChunkSummary(surface, EntityLayer.ChunkEntities.of(state))))
                 .whenComplete((_, _) -> pendingChunkPermits.release());
     }
 

@@ -50,6 +50,25 @@ class MapLayersTest {
     }
 
     @Test
+    void listsACrossingEntityOnceOrAsDeparted() {
+        var resting = new EntityLayer.EncodedMotion(0, 0, 0, 0, List.of());
+        var outdated = new EntityLayer.Entity("1", 2, "0", false, resting);
+        var current =
+                new EntityLayer.Entity("1", 2, "0", false, new EntityLayer.EncodedMotion(0, 0, 0, 190, List.of()));
+        List<EntityLayer.Departure> departures = List.of(
+                new EntityLayer.Departure("1", 190),
+                new EntityLayer.Departure("2", 190),
+                new EntityLayer.Departure("3", 100));
+        var layer = new EntityLayer(
+                chunkId -> CompletableFuture.completedFuture(new EntityLayer.ChunkEntities(
+                        List.of(chunkId.getChunkX() == 1 ? current : outdated), departures)),
+                () -> CompletableFuture.completedFuture(10_000L));
+
+        assertThat(layer.fetchEntities(new ChunkRectangle(0, 0, 3, 1)).join())
+                .isEqualTo(new EntityLayer.Entities(10_000, List.of(current), List.of("2")));
+    }
+
+    @Test
     void samplesEverySecondColumnAtNextLevel() {
         var terrain = new GeneratedTerrain(WorldSettings.DEFAULTS);
         byte[] fineTile = terrain.renderTile(3, 2, 4);
