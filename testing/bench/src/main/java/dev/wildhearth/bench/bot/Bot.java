@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -40,6 +41,9 @@ final class Bot implements ClientListener {
     private static final double MIN_MOVEMENT_CHECK_SECONDS = 0.25;
     /** A slow reader must not mistake its own stall for a dead gateway. */
     private static final Duration SLOW_READER_SILENCE_TIMEOUT = Duration.ofMinutes(10);
+
+    /** For this long after a rule has teleported the bot, its view may still be changing to the destination and back. */
+    private static final long TELEPORT_SETTLING_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final ShardContext shard;
     private final Player player;
@@ -66,6 +70,7 @@ final class Bot implements ClientListener {
     private int sentTeleportCount;
     private long receivedBytes;
     private boolean hasLeftLoginQueue;
+    private OptionalLong teleportNanos = OptionalLong.empty();
 
     Bot(ShardContext shard, Player player, Transport sockets, String token, ClientListener history) {
         this.shard = shard;
@@ -100,7 +105,7 @@ final class Bot implements ClientListener {
                 .filter(EntityView.class::isInstance)
                 .findFirst()
                 .map(view -> new EntityMonitor(
-                        (EntityView) view, () -> getClient().getPosition().orElseThrow()));
+                        (EntityView) view, () -> getClient().getPosition().filter(_ -> !wasJustTeleported())));
         entityMonitor.ifPresent(listeners::add);
         listeners.addAll(driverListeners);
         // The client id must differ between runs on one cluster, so its source is not seeded.
@@ -136,6 +141,11 @@ final class Bot implements ClientListener {
     boolean isSettled() {
         return hasLeftLoginQueue
                 || (client.isConnected() && viewTimer.isComplete() && client.getPendingEditCount() == 0);
+    }
+
+    boolean wasJustTeleported() {
+        return teleportNanos.isPresent()
+                && shard.scheduler().getMonotonicNanos() - teleportNanos.getAsLong() < TELEPORT_SETTLING_NANOS;
     }
 
     boolean isQueued() {
@@ -252,6 +262,11 @@ final class Bot implements ClientListener {
         receivedBytes += nowMicros >= 0 ? frame.getSizeBytes() : 0;
         viewTimer.applyFrame(frame, nowMicros);
         tracer.applyFrame(frame);
+        if (frame.getOtherFields().getIsTeleport()) {
+            // The scenario alone decides where the players are.
+            teleportNanos = OptionalLong.of(shard.scheduler().getMonotonicNanos());
+            client.moveTo(Positions.toMessage(sentPosition));
+        }
         if (isSampledViewer) {
             frame.getChunkDeltas()
                     .forEach(delta -> shard.visibility().recordDelta(player, sentPosition, delta, nowMicros));

@@ -128,13 +128,20 @@ final class BotFleet {
                 .sum();
     }
 
-    void logOut() {
-        histories.forEach((bot, history) -> {
-            if (bot.getClient().isConnected()) {
-                history.recordFinalView(bot.getClient().getPosition().orElseThrow());
+    /** Logs out the bots whose views are final, and returns whether none remains. Rules can teleport players at any time. */
+    boolean logOutBots(boolean includesTeleportedBots) {
+        histories.entrySet().removeIf(entry -> {
+            Bot bot = entry.getKey();
+            if (bot.wasJustTeleported() && !includesTeleportedBots) {
+                return false;
             }
+            if (bot.getClient().isConnected()) {
+                entry.getValue().recordFinalView(bot.getClient().getPosition().orElseThrow());
+            }
+            bot.logOut();
+            return true;
         });
-        botsByPlayerIndex.values().forEach(Bot::logOut);
+        return histories.isEmpty();
     }
 
     /** Every shard draws the same participants and times, and schedules those of its own players. */

@@ -38,6 +38,8 @@ public final class BotShard {
     /** The time that viewers get to receive the last edits of all shards. */
     private static final Duration CONVERGENCE_DELAY = Duration.ofSeconds(3);
 
+    private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(30);
+
     /** Shorter than the default, so that a due send does not wait for another thread's slice to end. */
     private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
 
@@ -135,9 +137,10 @@ public final class BotShard {
         double clockDriftRatio = (double) (control.measureClockOffsetNanos() - clockOffsetNanos)
                 / (System.nanoTime() - offsetMeasurementNanos);
         ReferenceClock.sleepFor(CONVERGENCE_DELAY);
+        Polling.pollUntil(() -> callOnLoop(loop, () -> fleet.logOutBots(false)), LOGOUT_TIMEOUT);
         String hostName = findHostName();
         return callOnLoop(loop, () -> {
-            fleet.logOut();
+            fleet.logOutBots(true);
             SampleRecorder recorder = fleet.getRecorder();
             return new ShardSummary(
                     source,

@@ -14,6 +14,7 @@ import dev.wildhearth.world.BlockPosition;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Counts one bot's bytes for entities, and the frames that repeat or omit one. It must get each frame before its {@link EntityView}. */
@@ -25,7 +26,7 @@ final class EntityMonitor implements ClientListener {
     private static final int MAX_REMOVED_ID_COUNT = 256;
 
     private final EntityView view;
-    private final Supplier<Position> viewerPosition;
+    private final Supplier<Optional<Position>> viewerPosition;
 
     /** The entities that were near the viewer when a frame removed them. */
     private final LongLinkedOpenHashSet removedIds = new LongLinkedOpenHashSet(0);
@@ -33,7 +34,8 @@ final class EntityMonitor implements ClientListener {
     private long byteCount;
     private int errorCount;
 
-    EntityMonitor(EntityView view, Supplier<Position> viewerPosition) {
+    /** {@code viewerPosition} is empty while the gateway may have the viewer elsewhere. */
+    EntityMonitor(EntityView view, Supplier<Optional<Position>> viewerPosition) {
         this.view = view;
         this.viewerPosition = viewerPosition;
     }
@@ -53,7 +55,11 @@ final class EntityMonitor implements ClientListener {
         }
         for (long entityId : message.getRemovedEntityIdsList()) {
             VisibleEntity entity = view.getEntities().get(entityId);
-            if (entity != null && isNear(entity)) {
+            if (entity != null
+                    && viewerPosition
+                            .get()
+                            .filter(position -> isNear(entity, position))
+                            .isPresent()) {
                 removedIds.add(entityId);
             }
         }
@@ -70,8 +76,7 @@ final class EntityMonitor implements ClientListener {
         return counts;
     }
 
-    private boolean isNear(VisibleEntity entity) {
-        Position position = viewerPosition.get();
+    private static boolean isNear(VisibleEntity entity, Position position) {
         return Math.abs(entity.chunkId().getChunkX() - position.getX() / BlockPosition.CHUNK_SIDE) <= NEAR_CHUNKS
                 && Math.abs(entity.chunkId().getChunkZ() - position.getZ() / BlockPosition.CHUNK_SIDE) <= NEAR_CHUNKS;
     }

@@ -14,12 +14,14 @@ import dev.wildhearth.bench.result.Sample.LoginState;
 import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.Metric.Latency;
 import dev.wildhearth.bench.scenario.Scenario;
+import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.world.WorldSettings;
@@ -96,6 +98,21 @@ class BotTest {
                         tuple(LoginState.QUEUED, false),
                         tuple(LoginState.UNANSWERED, false),
                         tuple(LoginState.ONLINE, true));
+    }
+
+    @Test
+    void returnsToItsPathAfterARuleHasTeleportedIt() {
+        advanceTo(15);
+        Position expectedPosition = bot.getClient().getPosition().orElseThrow();
+        bot.getClient().moveTo(Actions.createPosition(1, 1, 1));
+
+        bot.onFrameReceived(
+                ReceivedFrame.of(ServerFrame.newBuilder().setIsTeleport(true).build()));
+
+        assertThat(bot.getClient().getPosition()).contains(expectedPosition);
+        assertThat(bot.wasJustTeleported()).isTrue();
+        advanceTo(18);
+        assertThat(bot.wasJustTeleported()).isFalse();
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.wildhearth.protocol.EntityMotion;
 import dev.wildhearth.protocol.EntityUpdate;
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.ServerFrame;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The viewer is in chunk 0, 0. */
 class EntityMonitorTest {
     private final EntityView view = new EntityView();
-    private final EntityMonitor monitor = new EntityMonitor(view, () -> Actions.createPosition(8, 0, 8));
+    private final EntityMonitor monitor = new EntityMonitor(view, () -> Optional.of(Actions.createPosition(8, 0, 8)));
 
     @Test
     void countsTheBytesOfACrossingAndNoError() {
