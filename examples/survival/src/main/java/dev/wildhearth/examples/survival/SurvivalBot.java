@@ -30,7 +30,7 @@ public final class SurvivalBot implements BotDriver {
     private double nextAttackTick;
     private boolean isBuildingCart;
     private boolean isCartLoaded;
-    private boolean wasCartPushed;
+    private long pushedMotionTick = -1;
     private long cartId;
     private Optional<VisibleEntity> lastSeenCart = Optional.empty();
 
@@ -98,12 +98,14 @@ public final class SurvivalBot implements BotDriver {
         // After one more edit, the position of a cart outside the view is unknown.
         lastSeenCart = visibleCart;
         return knownCart.flatMap(cart -> {
-            boolean wasPushed = wasCartPushed;
-            wasCartPushed = view.estimateTick() >= (double) cart.motion().computeEndTick();
-            if (wasCartPushed) {
-                // An obstacle may have stopped the previous push.
-                int direction = wasPushed ? bot.random().nextInt(4) : computeDirection(cart, bot.position());
-                return Optional.of(createAction(SurvivalPlugin.PUSH_CART_ACTION_ID, cart, direction));
+            if (view.estimateTick() >= (double) cart.motion().computeEndTick()) {
+                // After a push that an obstacle has stopped, the cart goes around it.
+                int turn = cart.motion().startTick() == pushedMotionTick
+                        ? bot.random().nextInt(-1, 2)
+                        : 0;
+                pushedMotionTick = cart.motion().startTick();
+                return Optional.of(createAction(
+                        SurvivalPlugin.PUSH_CART_ACTION_ID, cart, computeDirection(cart, bot.position()) + turn));
             }
             if (isCartLoaded) {
                 isCartLoaded = false;

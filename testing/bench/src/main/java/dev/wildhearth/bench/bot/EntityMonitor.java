@@ -11,25 +11,32 @@ import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.BlockPosition;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Counts one bot's bytes for entities, and the frames that repeat or omit one. It must get each frame before its {@link EntityView}. */
 final class EntityMonitor implements ClientListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EntityMonitor.class);
+
     /** Even if the entity and the viewer have just crossed a border each, it is then within the gateway's radius of 4. */
     private static final int NEAR_CHUNKS = 2;
 
     /** Most of these entities no longer exist. An omitted one returns long before it is the oldest. */
     private static final int MAX_REMOVED_ID_COUNT = 256;
 
+    private record Removal(ResourceId chunkId, ResourceId viewerChunkId, long worldMillis) {}
+
     private final EntityView view;
     private final Supplier<Optional<Position>> viewerPosition;
 
     /** The entities that were near the viewer when a frame removed them. */
-    private final LongLinkedOpenHashSet removedIds = new LongLinkedOpenHashSet(0);
+    private final Long2ObjectLinkedOpenHashMap<Removal> removalsById = new Long2ObjectLinkedOpenHashMap<>(0);
 
     private long byteCount;
     private int errorCount;
@@ -49,22 +56,33 @@ final class EntityMonitor implements ClientListener {
         byteCount += CodedOutputStream.computeMessageSize(ServerFrame.ENTITY_UPDATES_FIELD_NUMBER, message);
         LongSet updatedIds = new LongOpenHashSet(message.getUpdatesCount());
         for (EntityUpdate update : message.getUpdatesList()) {
-            if (!updatedIds.add(update.getEntityId()) || removedIds.remove(update.getEntityId())) {
+            Removal removal = removalsById.remove(update.getEntityId());
+            if (!updatedIds.add(update.getEntityId()) || removal != null) {
                 errorCount++;
+                LOGGER.warn(
+                        "an entity was repeated or omitted: entity_id={} type={} chunk_x={} chunk_z={} world_millis={} removal={}",
+                        update.getEntityId(),
+                        update.getDescription().getType(),
+                        update.getChunkX(),
+                        update.getChunkZ(),
+                        message.getWorldTimeMillis(),
+                        removal);
             }
         }
         for (long entityId : message.getRemovedEntityIdsList()) {
             VisibleEntity entity = view.getEntities().get(entityId);
-            if (entity != null
-                    && viewerPosition
-                            .get()
-                            .filter(position -> isNear(entity, position))
-                            .isPresent()) {
-                removedIds.add(entityId);
+            if (entity != null) {
+                viewerPosition
+                        .get()
+                        .filter(position -> isNear(entity, position))
+                        .map(position -> new BlockPosition(position.getX(), position.getY(), position.getZ()))
+                        .ifPresent(position -> removalsById.put(
+                                entityId,
+                                new Removal(entity.chunkId(), position.getChunkId(), message.getWorldTimeMillis())));
             }
         }
-        while (removedIds.size() > MAX_REMOVED_ID_COUNT) {
-            removedIds.removeFirstLong();
+        while (removalsById.size() > MAX_REMOVED_ID_COUNT) {
+            removalsById.removeFirst();
         }
     }
 
