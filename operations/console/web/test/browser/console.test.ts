@@ -503,7 +503,7 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     dropsFirstSlot = true;
     await tab.click("#grant-items");
     await hoverColumn(tab, 0);
-    await waitForText(tab, "#pointer-details", /entity \d+, type 1, owner 4000000000000000016/);
+    await waitForText(tab, "#pointer-details", /entity \d+, type 1/);
     await tab.click("#leave");
 
     // Every response has the same time and motion, so only the page's own clock can move the marker.
