@@ -12,7 +12,7 @@ final class ChangeReader<T> {
     private static final int MAX_PREFETCHED_LOG_COUNT = 8;
 
     /** The changes of a chunk that is farther from the center along either axis are distant. */
-    private static final int NEAR_RADIUS_CHUNKS = 2;
+    static final int NEAR_RADIUS_CHUNKS = 2;
 
     private final int frameFieldNumber;
     private final FlushRequester flushRequester;

@@ -12,6 +12,7 @@ import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,6 +151,15 @@ final class ChunkCache {
         }
     }
 
+    /** Requests the snapshot that sets {@code entry.entities}. Repeat it until then. */
+    void fetchEntities(ChunkEntry entry, ViewAllowance allowance) {
+        if (!entry.needsEntities && !sequencer.hasQueuedSnapshot(entry.chunkId)) {
+            entry.needsEntities = true;
+            finishFetch(entry);
+            startFetch(entry, allowance);
+        }
+    }
+
     /** Returns the lowest log position that the fetch may return. */
     private long registerFetch(ChunkEntry entry) {
         advanceFetchPeriod();
@@ -168,7 +178,7 @@ final class ChunkCache {
     private void startFetch(ChunkEntry entry, ViewAllowance allowance) {
         allowance.chargeFetch();
         long minPosition = registerFetch(entry);
-        if (entry.needsContainers) {
+        if (entry.needsContainers || entry.needsEntities) {
             source.subscribe(entry.chunkId, minPosition);
         } else {
             source.subscribeToBlocks(entry.chunkId, minPosition);
@@ -181,7 +191,8 @@ final class ChunkCache {
         ResourceImage.BlockState state = image.readBlockState();
         entry.settlePosition = sequencer.getFrontier().recordPosition(position);
         entry.applySnapshot(state, position);
-        if (entry.entities != null) {
+        if (entry.needsEntities) {
+            entry.entities = Objects.requireNonNullElseGet(entry.entities, () -> new ChunkEntities(entry.chunkId));
             entry.entities.applySnapshot((Chunk) image.toResource());
         }
         contents.putContents(entry, image, state.blockChanges());

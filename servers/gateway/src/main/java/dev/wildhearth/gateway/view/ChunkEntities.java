@@ -11,6 +11,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -21,7 +22,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The entities of a chunk that some viewer shows. Unlike the chunk's contents, they are never evicted. */
+/** The entities of a chunk that some viewer has shown. Unlike the chunk's contents, they are never evicted. */
 final class ChunkEntities {
     interface Listener {
         /** The entity has appeared in {@link #getEntities}, changed there or left it. */
@@ -30,17 +31,18 @@ final class ChunkEntities {
 
     private final List<Listener> listeners = new ArrayList<>(2);
 
-    /** Has only the entities, their departures, their containers and their public data. */
-    private Chunk chunk;
+    private final ResourceId chunkId;
 
-    private final Long2ObjectMap<PublicEntity> entitiesById = new Long2ObjectOpenHashMap<>(2);
+    /** Has only the entities, their departures, their containers and their public data. Most chunks have none. */
+    private @Nullable Chunk chunk;
 
-    ChunkEntities(Chunk source) {
-        chunk = copyEntities(source);
-        publishAllEntities();
+    private Long2ObjectMap<PublicEntity> entitiesById = Long2ObjectMaps.emptyMap();
+
+    ChunkEntities(ResourceId chunkId) {
+        this.chunkId = chunkId;
     }
 
-    /** The result follows later changes. */
+    /** The result is valid until the next change. */
     Long2ObjectMap<PublicEntity> getEntities() {
         return entitiesById;
     }
@@ -48,29 +50,31 @@ final class ChunkEntities {
     /** Returns the chunk to which the entity has recently moved from this one. */
     @Nullable
     ResourceId findTargetChunk(long entityId) {
-        EntityTable.Departure departure = chunk.getEntities().findDeparture(entityId);
+        EntityTable.Departure departure =
+                chunk == null ? null : chunk.getEntities().findDeparture(entityId);
         return departure == null ? null : departure.targetChunkId();
     }
 
     /** The result is valid until the next delta. */
     @Nullable
     Container findContainer(long entityId) {
-        return chunk.getContainer(chunk.getEntities().findKey(entityId));
+        return chunk == null ? null : chunk.getContainer(chunk.getEntities().findKey(entityId));
     }
 
     void addListener(Listener listener) {
         listeners.add(listener);
     }
 
-    /** Returns whether no listener remains. */
-    boolean removeListener(Listener listener) {
+    void removeListener(Listener listener) {
         listeners.remove(listener);
-        return listeners.isEmpty();
     }
 
     void applySnapshot(Chunk source) {
-        chunk = copyEntities(source);
-        publishAllEntities();
+        chunk = null;
+        copyEntities(source);
+        LongSet entityIds = new LongOpenHashSet(entitiesById.keySet());
+        source.getEntities().asMap().values().forEach(entity -> entityIds.add(entity.id()));
+        entityIds.forEach((LongConsumer) this::publishEntity);
     }
 
     void applyDelta(ResourceDelta delta) {
@@ -84,7 +88,7 @@ final class ChunkEntities {
                     default -> EntityTable.NO_KEY;
                 };
                 addEntityId(key, changedIds);
-                chunk.apply(mutation);
+                prepareChunk().apply(mutation);
                 addEntityId(key, changedIds);
             }
         }
@@ -93,46 +97,50 @@ final class ChunkEntities {
 
     private void addEntityId(int key, LongSet entityIds) {
         EntityState entity =
-                key == EntityTable.NO_KEY ? null : chunk.getEntities().get(key);
+                key == EntityTable.NO_KEY ? null : prepareChunk().getEntities().get(key);
         if (entity != null) {
             entityIds.add(entity.id());
         }
     }
 
-    private void publishAllEntities() {
-        LongSet entityIds = new LongOpenHashSet(entitiesById.keySet());
-        chunk.getEntities().asMap().values().forEach(entity -> entityIds.add(entity.id()));
-        entityIds.forEach((LongConsumer) this::publishEntity);
+    private Chunk prepareChunk() {
+        if (chunk == null) {
+            chunk = (Chunk) Resource.createInitial(chunkId);
+        }
+        return chunk;
     }
 
     private void publishEntity(long entityId) {
-        int key = chunk.getEntities().findKey(entityId);
-        EntityState entity = chunk.getEntities().get(key);
+        int key = prepareChunk().getEntities().findKey(entityId);
+        EntityState entity = prepareChunk().getEntities().get(key);
         if (entity == null) {
-            entitiesById.remove(entityId);
+            if (entitiesById.containsKey(entityId)) {
+                entitiesById.remove(entityId);
+            }
         } else {
-            entitiesById.put(entityId, new PublicEntity(chunk, key, entity));
+            if (entitiesById.isEmpty()) {
+                entitiesById = new Long2ObjectOpenHashMap<>(2);
+            }
+            entitiesById.put(entityId, new PublicEntity(prepareChunk(), key, entity));
         }
         for (Listener listener : listeners) {
             listener.onEntityChanged(entityId, entity != null);
         }
     }
 
-    private static Chunk copyEntities(Chunk source) {
-        var copy = (Chunk) Resource.createInitial(source.getId());
+    private void copyEntities(Chunk source) {
         source.getEntities().listMutations().stream()
                 .filter(ChunkEntities::isRetained)
-                .forEach(copy::apply);
+                .forEach(mutation -> prepareChunk().apply(mutation));
         for (int key : source.getEntities().asMap().keySet()) {
             Container container = source.getContainer(key);
             if (container != null) {
-                copy.apply(new Mutation.SetContainer(key, Optional.of(container.getSpec())));
+                prepareChunk().apply(new Mutation.SetContainer(key, Optional.of(container.getSpec())));
                 for (int slotIndex = 0; slotIndex < container.getUsedSlotCount(); slotIndex++) {
-                    copy.apply(new Mutation.SetSlot(key, slotIndex, container.getSlot(slotIndex)));
+                    prepareChunk().apply(new Mutation.SetSlot(key, slotIndex, container.getSlot(slotIndex)));
                 }
             }
         }
-        return copy;
     }
 
     /** Deltas are validated only while the chunk's contents are cached, and a damaged copy must not stop the gateway. */
@@ -140,7 +148,7 @@ final class ChunkEntities {
         if (!(mutation instanceof Mutation.SetSlot set)) {
             return true;
         }
-        Container container = chunk.getContainer(set.containerKey());
+        Container container = prepareChunk().getContainer(set.containerKey());
         return container != null && set.slotIndex() < container.getSpec().slotCount();
     }
 

@@ -40,7 +40,7 @@ final class ChunkEntry {
     @Nullable
     Chunk blocks;
 
-    /** Null unless a viewer shows entities. */
+    /** Null until a snapshot has arrived with {@link #needsEntities} set. */
     @Nullable
     ChunkEntities entities;
 
@@ -54,8 +54,10 @@ final class ChunkEntry {
     /** See {@link EditSequencer#isSettled}. */
     long settlePosition;
 
-    /** Until a player opens a container or shows entities, only the blocks are subscribed. */
+    // Until a player opens a container or shows entities, only the blocks are subscribed.
     boolean needsContainers;
+
+    boolean needsEntities;
 
     /** The fetch period in which the outstanding snapshot was requested. */
     long fetchPeriod = NOT_FETCHING;

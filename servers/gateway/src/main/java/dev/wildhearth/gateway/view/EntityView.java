@@ -64,8 +64,8 @@ final class EntityView {
             } else {
                 changedIds.remove(entityId);
             }
-            if (changedCells.isEmpty()) {
-                flushRequester.run();
+            if (!isChanged) {
+                requestFlush(entry.chunkId);
             }
             markChanged();
             markUnchecked();
@@ -93,8 +93,8 @@ final class EntityView {
     private final ChunkCache cache;
     private final ViewAllowance allowance;
     private final long minPosition;
-    private final Runnable flushRequester;
-    private final Map<ResourceId, Cell> cells = new LinkedHashMap<>();
+    private final FlushRequester flushRequester;
+    private final Long2ObjectMap<Cell> cells = new Long2ObjectOpenHashMap<>();
     private final Set<Cell> loadingCells = new LinkedHashSet<>();
     private final List<Cell> changedCells = new ArrayList<>();
 
@@ -109,7 +109,7 @@ final class EntityView {
     private @Nullable ChunkSquare square;
     private boolean isCompletionReported;
 
-    EntityView(ViewService service, ViewAllowance allowance, long minPosition, Runnable flushRequester) {
+    EntityView(ViewService service, ViewAllowance allowance, long minPosition, FlushRequester flushRequester) {
         this.service = service;
         cache = service.getChunkCache();
         this.allowance = allowance;
@@ -144,18 +144,31 @@ final class EntityView {
             containers.writeUpdates(message, actor, entityId -> lookUpEntity(entityId, frame));
         }
         reportStatuses(message, isCongested && !containers.isEmpty());
-        if (message.build().getSerializedSize() > 0) {
+        if (!message.buildPartial().equals(EntityUpdates.getDefaultInstance())) {
             message.setWorldTimeMillis(service.getWorldTime().getMillis());
             frame.append(ServerFrame.newBuilder().setEntityUpdates(message).build());
         }
         if (isCongested || hasPendingWork()) {
-            flushRequester.run();
+            flushRequester.requestDelayedFlush();
         }
     }
 
     void close() {
         cells.values().forEach(this::releaseCell);
         cells.clear();
+    }
+
+    /** As for blocks, a busy gateway delays the distant changes first. */
+    private void requestFlush(ResourceId chunkId) {
+        ChunkSquare currentSquare = requireNonNull(square);
+        int distance = Math.max(
+                Math.abs(chunkId.getChunkX() - currentSquare.centerX()),
+                Math.abs(chunkId.getChunkZ() - currentSquare.centerZ()));
+        if (distance <= ChangeReader.NEAR_RADIUS_CHUNKS) {
+            flushRequester.requestDelayedFlush();
+        } else {
+            flushRequester.requestDistantFlush();
+        }
     }
 
     private boolean hasPendingWork() {
@@ -172,8 +185,8 @@ final class EntityView {
         }
         square = newSquare;
         newSquare.forEachChunk((chunkX, chunkZ) ->
-                cells.computeIfAbsent(ResourceId.ofChunk(chunkX, chunkZ), chunkId -> {
-                    var cell = new Cell(cache.retainEntry(chunkId));
+                cells.computeIfAbsent(ResourceId.ofChunk(chunkX, chunkZ).value(), (long chunkId) -> {
+                    var cell = new Cell(cache.retainEntry(new ResourceId(chunkId)));
                     allowance.chargeSubscription();
                     loadingCells.add(cell);
                     cell.markUnchecked();
@@ -194,6 +207,9 @@ final class EntityView {
     }
 
     private void loadCells() {
+        if (loadingCells.isEmpty()) {
+            return;
+        }
         int byteCount = 0;
         for (Cell cell : List.copyOf(loadingCells)) {
             if (byteCount >= LOAD_BYTES_PER_FLUSH || !allowance.hasRemaining()) {
@@ -214,19 +230,16 @@ final class EntityView {
 
     private boolean tryLoadCell(Cell cell) {
         ChunkEntry entry = cell.entry;
-        ChunkContents contents = entry.entities == null ? cache.findContents(entry) : null;
-        if (entry.entities == null && (contents == null || !contents.hasContainers())) {
-            cache.fetchContainers(entry, allowance);
+        ChunkEntities entities = entry.entities;
+        if (entities == null) {
+            cache.fetchEntities(entry, allowance);
             return false;
         }
         if (!cache.hasReached(entry, minPosition) || !cache.isSettled(entry)) {
             return false;
         }
-        if (entry.entities == null) {
-            entry.entities = new ChunkEntities(requireNonNull(contents).getChunk());
-        }
-        cell.entities = entry.entities;
-        cell.entities.addListener(cell);
+        cell.entities = entities;
+        entities.addListener(cell);
         return true;
     }
 
@@ -292,7 +305,7 @@ final class EntityView {
         Transit transit = requireNonNull(transits.get(entityId));
         var visitedIds = new HashSet<ResourceId>();
         while (true) {
-            Cell cell = cells.get(transit.chunkId());
+            Cell cell = cells.get(transit.chunkId().value());
             if (cell == null || transit.position() == 0) {
                 return false;
             }
@@ -320,7 +333,7 @@ final class EntityView {
         if (shown == null) {
             return new EntityContainerView.Lookup.Absent();
         }
-        Cell cell = cells.get(shown.chunkId());
+        Cell cell = cells.get(shown.chunkId().value());
         if (cell == null || cell.entities == null || !getEntities(cell).containsKey(entityId)) {
             return new EntityContainerView.Lookup.Pending();
         }
@@ -368,8 +381,8 @@ final class EntityView {
     }
 
     private void releaseCell(Cell cell) {
-        if (cell.entities != null && cell.entities.removeListener(cell)) {
-            cell.entry.entities = null;
+        if (cell.entities != null) {
+            cell.entities.removeListener(cell);
         }
         loadingCells.remove(cell);
         changedCells.remove(cell);

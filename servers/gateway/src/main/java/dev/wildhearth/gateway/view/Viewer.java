@@ -99,7 +99,7 @@ public final class Viewer {
             statuses.requestInventoryReport();
         });
         entities = features.contains(Feature.ENTITIES)
-                ? new EntityView(service, allowance, minPosition, flushRequester::requestDelayedFlush)
+                ? new EntityView(service, allowance, minPosition, flushRequester)
                 : null;
         budget = service.createBudget();
     }

@@ -104,8 +104,8 @@ final class Bot implements ClientListener {
         entityMonitor = driverListeners.stream()
                 .filter(EntityView.class::isInstance)
                 .findFirst()
-                .map(view -> new EntityMonitor(
-                        (EntityView) view, () -> getClient().getPosition().filter(_ -> !wasJustTeleported())));
+                .map(view ->
+                        new EntityMonitor((EntityView) view, () -> getClient().getPosition()));
         entityMonitor.ifPresent(listeners::add);
         listeners.addAll(driverListeners);
         // The client id must differ between runs on one cluster, so its source is not seeded.

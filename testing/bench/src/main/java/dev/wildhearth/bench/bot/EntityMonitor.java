@@ -3,9 +3,11 @@ package dev.wildhearth.bench.bot;
 import com.google.protobuf.CodedOutputStream;
 import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.EntityView;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.VisibleEntity;
+import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EntityUpdate;
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.Position;
@@ -15,6 +17,8 @@ import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -38,17 +42,40 @@ final class EntityMonitor implements ClientListener {
     /** The entities that were near the viewer when a frame removed them. */
     private final Long2ObjectLinkedOpenHashMap<Removal> removalsById = new Long2ObjectLinkedOpenHashMap<>(0);
 
+    /** The origins of the unanswered edits, by sequence number. */
+    private final Map<Long, Position> originsByEdit = new HashMap<>();
+
+    /** An overloaded gateway is seconds behind the bot's moves. Its position is between this one and the bot's. */
+    private Position confirmedPosition = Position.getDefaultInstance();
+
     private long byteCount;
     private int errorCount;
 
-    /** {@code viewerPosition} is empty while the gateway may have the viewer elsewhere. */
     EntityMonitor(EntityView view, Supplier<Optional<Position>> viewerPosition) {
         this.view = view;
         this.viewerPosition = viewerPosition;
     }
 
     @Override
+    public void onEditSent(Edit edit) {
+        originsByEdit.put(edit.getSequenceNumber(), edit.getOrigin());
+    }
+
+    @Override
+    public void onEditResolved(EditResult result) {
+        Position origin = originsByEdit.remove(result.sequenceNumber());
+        if (origin != null && result.isSaved()) {
+            confirmedPosition = origin;
+        }
+    }
+
+    @Override
     public void onFrameReceived(ReceivedFrame frame) {
+        ServerFrame fields = frame.getOtherFields();
+        if (fields.hasWelcome() || fields.hasCorrectedPosition()) {
+            confirmedPosition = fields.hasWelcome() ? fields.getWelcome().getPosition() : fields.getCorrectedPosition();
+            originsByEdit.clear();
+        }
         if (!frame.getOtherFields().hasEntityUpdates()) {
             return;
         }
@@ -74,7 +101,7 @@ final class EntityMonitor implements ClientListener {
             if (entity != null) {
                 viewerPosition
                         .get()
-                        .filter(position -> isNear(entity, position))
+                        .filter(position -> isNear(entity, position) && isNear(entity, confirmedPosition))
                         .map(position -> new BlockPosition(position.getX(), position.getY(), position.getZ()))
                         .ifPresent(position -> removalsById.put(
                                 entityId,

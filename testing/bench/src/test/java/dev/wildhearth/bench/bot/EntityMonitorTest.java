@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.EntityView;
 import dev.wildhearth.client.ReceivedFrame;
+import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EntityMotion;
 import dev.wildhearth.protocol.EntityUpdate;
 import dev.wildhearth.protocol.EntityUpdates;
@@ -42,6 +44,21 @@ class EntityMonitorTest {
         receiveFrame(createUpdate(chunkX - 1));
 
         assertThat(monitor.takeCounts().errorCount()).isEqualTo(expectedErrorCount);
+    }
+
+    @Test
+    void countsNoReturnWhileTheGatewayMayHaveTheViewerElsewhere() {
+        monitor.onEditSent(Edit.newBuilder()
+                .setSequenceNumber(1)
+                .setOrigin(Actions.createPosition(100, 0, 8))
+                .build());
+        monitor.onEditResolved(new EditResult(EditResult.Status.SAVED, 1, "", 0));
+
+        receiveFrame(createUpdate(1));
+        receiveFrame(EntityUpdates.newBuilder().addRemovedEntityIds(7));
+        receiveFrame(createUpdate(1));
+
+        assertThat(monitor.takeCounts().errorCount()).isZero();
     }
 
     private static EntityUpdates.Builder createUpdate(int chunkX) {
