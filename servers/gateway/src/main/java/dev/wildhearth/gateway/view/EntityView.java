@@ -2,7 +2,6 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.protocol.EntityUpdate;
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
@@ -131,22 +130,23 @@ final class EntityView {
             return;
         }
         EntityUpdates.Builder message = EntityUpdates.newBuilder();
+        var updates = new ArrayList<byte[]>();
         if (!isCongested) {
             moveSquare(newSquare, message);
             loadCells();
             // Only a worker that has entities reports the time, without which no motion has a meaning.
             if (service.getWorldTime().isSet()
                     || changedCells.stream().allMatch(cell -> getEntities(cell).isEmpty())) {
-                compareCells(frame, message);
+                compareCells(frame, updates);
                 resolveTransits(message);
                 reportCompletion(message);
             }
             containers.writeUpdates(message, actor, entityId -> lookUpEntity(entityId, frame));
         }
         reportStatuses(message, isCongested && !containers.isEmpty());
-        if (!message.buildPartial().equals(EntityUpdates.getDefaultInstance())) {
+        if (!updates.isEmpty() || !message.buildPartial().equals(EntityUpdates.getDefaultInstance())) {
             message.setWorldTimeMillis(service.getWorldTime().getMillis());
-            frame.append(ServerFrame.newBuilder().setEntityUpdates(message).build());
+            appendMessage(frame, message.build().toByteArray(), updates);
         }
         if (isCongested || hasPendingWork()) {
             flushRequester.requestDelayedFlush();
@@ -156,6 +156,16 @@ final class EntityView {
     void close() {
         cells.values().forEach(this::releaseCell);
         cells.clear();
+    }
+
+    /** Viewers share the encodings in {@code updates}, so only {@code otherFields} is encoded for each. */
+    private static void appendMessage(FrameBuilder frame, byte[] otherFields, List<byte[]> updates) {
+        int contentOffset = frame.startMessage(ServerFrame.ENTITY_UPDATES_FIELD_NUMBER);
+        frame.appendRaw(otherFields, 0, otherFields.length);
+        for (byte[] update : updates) {
+            frame.appendField(EntityUpdates.UPDATES_FIELD_NUMBER, update, 0, update.length);
+        }
+        frame.finishMessageUnlessEmpty(contentOffset);
     }
 
     /** As for blocks, a busy gateway delays the distant changes first. */
@@ -220,7 +230,7 @@ final class EntityView {
                 cell.markChanged();
                 cell.changedIds.addAll(getEntities(cell).keySet());
                 int cellBytes = getEntities(cell).values().stream()
-                        .mapToInt(entity -> entity.getFullUpdate().getSerializedSize())
+                        .mapToInt(entity -> entity.getFullUpdate().length)
                         .sum();
                 allowance.chargeBytes(cellBytes);
                 byteCount += cellBytes;
@@ -243,7 +253,7 @@ final class EntityView {
         return true;
     }
 
-    private void compareCells(FrameBuilder frame, EntityUpdates.Builder message) {
+    private void compareCells(FrameBuilder frame, List<byte[]> updates) {
         for (Cell cell : changedCells) {
             cell.changedIds.forEach((long entityId) -> {
                 if (!getEntities(cell).containsKey(entityId)) {
@@ -255,7 +265,7 @@ final class EntityView {
         changedCells.removeIf(cell -> {
             cell.changedIds.removeIf((long entityId) -> {
                 PublicEntity entity = getEntities(cell).get(entityId);
-                return entity == null || tryShowEntity(entity, message);
+                return entity == null || tryShowEntity(entity, updates);
             });
             cell.isChanged = !cell.changedIds.isEmpty();
             return !cell.isChanged;
@@ -263,16 +273,16 @@ final class EntityView {
     }
 
     /** Returns false while the client has the entity in another chunk that still stores it, because one of the two lags. */
-    private boolean tryShowEntity(PublicEntity entity, EntityUpdates.Builder message) {
+    private boolean tryShowEntity(PublicEntity entity, List<byte[]> updates) {
         PublicEntity shown = shownEntities.get(entity.id());
         boolean wasInTransit = !transits.isEmpty() && transits.remove(entity.id()) != null;
         if (shown != null && !shown.chunkId().equals(entity.chunkId()) && !wasInTransit) {
             return false;
         }
         shownEntities.put(entity.id(), entity);
-        EntityUpdate update = shown == null ? entity.getFullUpdate() : shown.findUpdateTo(entity);
+        byte[] update = shown == null ? entity.getFullUpdate() : shown.findUpdateTo(entity);
         if (update != null) {
-            message.addUpdates(update);
+            updates.add(update);
         }
         return true;
     }

@@ -20,7 +20,7 @@ final class PublicEntity {
     private final Motion path;
     private final EntityMotion motion;
     private final EntityDescription description;
-    private final EntityUpdate fullUpdate;
+    private final byte[] fullUpdate;
 
     /** Stands for this object in its predecessor. A reference to it would let a stalled viewer retain all later versions. */
     private final Object identity = new Object();
@@ -28,7 +28,7 @@ final class PublicEntity {
     /** Most viewers go from this object to the same successor, so they share the comparison and the update. */
     private @Nullable Object successorIdentity;
 
-    private @Nullable EntityUpdate successorUpdate;
+    private byte @Nullable [] successorUpdate;
 
     PublicEntity(Chunk chunk, int key, EntityState entity) {
         EntityDescription.Builder builder =
@@ -41,8 +41,11 @@ final class PublicEntity {
         path = entity.motion();
         motion = encodeMotion(path);
         description = builder.build();
-        fullUpdate =
-                createUpdate().setMotion(motion).setDescription(description).build();
+        fullUpdate = createUpdate()
+                .setMotion(motion)
+                .setDescription(description)
+                .build()
+                .toByteArray();
     }
 
     long id() {
@@ -58,14 +61,13 @@ final class PublicEntity {
         return path.computePosition(tick).clampToChunk(chunkId).toBlockPosition();
     }
 
-    /** Returns the update for a client that has no copy. */
-    EntityUpdate getFullUpdate() {
+    /** Returns the encoded {@link EntityUpdate} for a client that has no copy. */
+    byte[] getFullUpdate() {
         return fullUpdate;
     }
 
-    /** Returns the update that turns a client's copy of this object into {@code next}, or null if they are equal. */
-    @Nullable
-    EntityUpdate findUpdateTo(PublicEntity next) {
+    /** Returns the encoded update that turns a client's copy of this object into {@code next}, or null if they are equal. */
+    byte @Nullable [] findUpdateTo(PublicEntity next) {
         if (!next.identity.equals(successorIdentity)) {
             EntityUpdate.Builder update = next.createUpdate();
             if (!path.equals(next.path)) {
@@ -75,7 +77,7 @@ final class PublicEntity {
                 update.setDescription(next.description);
             }
             boolean isChanged = update.hasMotion() || update.hasDescription() || !chunkId.equals(next.chunkId);
-            successorUpdate = isChanged ? update.build() : null;
+            successorUpdate = isChanged ? update.build().toByteArray() : null;
             successorIdentity = next.identity;
         }
         return successorUpdate;
