@@ -146,6 +146,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Independent promise check](design/promise-check.md)
 - [Promise check: regions, slow nodes and continuous backups](design/promise-check-continuous-backup.md)
 - [Entities](design/entities.md)
+- [The load of 30,000 mobs](design/entity-load.md)
 - [Tests that were changed after a failure](design/loosened-tests.md)
 - [The tree's layout, the archives, and concurrent checks](design/layout-and-checks.md)
 

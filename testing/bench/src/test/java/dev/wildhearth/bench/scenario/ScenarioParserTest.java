@@ -31,6 +31,8 @@ class ScenarioParserTest {
         "plugin,30,30",
         "chat,2000,120000",
         "sites,1500,1500",
+        "survival,12000,12000",
+        "survival-faults,12000,12000",
         "tenfold,24000,120000",
         "dense,24000,24000",
         "overload,2000,2000",

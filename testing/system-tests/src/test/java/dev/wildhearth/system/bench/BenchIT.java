@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -243,6 +244,37 @@ class BenchIT {
                 .as(output)
                 .isZero();
         assertThat(output).contains("group=settlers action=claim", "group=settlers action=release");
+    }
+
+    @Test
+    void measuresTheEntitiesOfASmallSurvivalScenario() throws IOException {
+        String text = Pattern.compile("(?<=count: )\\d{3,}")
+                .matcher(Files.readString(SMOKE_SCENARIO.resolveSibling("survival.yaml")))
+                .replaceAll(count -> String.valueOf(Math.ceilDiv(Integer.parseInt(count.group()), 200)))
+                .replace("gateway_count: 4", "gateway_count: 2")
+                .replace("one_machine: 12}", "one_machine: 2}")
+                .replaceAll("512|450", "48")
+                .replaceAll("one_machine: [36]0}", "one_machine: 8}");
+        Path results = directory.resolve("results");
+
+        String output = runCommand(
+                        "bench",
+                        Files.writeString(directory.resolve("scenario.yaml"), text),
+                        "--output=" + results,
+                        "--plugin=" + System.getProperty("examples.jarPattern").formatted("survival"),
+                        TestClusters.OPTIONS)
+                .output();
+
+        assertThat(results.resolve("report.json")).as(output).exists();
+        JsonNode report = Json.MAPPER.readTree(results.resolve("report.json").toFile());
+        assertThat(report.get("invariants")).as(output).isNotEmpty().allMatch(JsonNode::booleanValue);
+        assertThat(report.at("/summary/entity_view_error_count").asDouble(-1))
+                .as(output)
+                .isZero();
+        assertThat(report.at("/summary/entity_commits_per_mob_s").asDouble())
+                .as(output)
+                .isPositive();
+        assertThat(output).contains("group=builders action=attack", "group=carters action=push_cart");
     }
 
     /** Returns once the coordinator of two shards has written its access file. */

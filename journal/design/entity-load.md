@@ -1,0 +1,54 @@
+# The load of 30,000 mobs
+
+## Problem
+
+`survival.yaml` puts 30,000 mobs, 1,000 carts, combat and contested pickups on the standard load, for at most 4 more cores. That is
+60,000 steps a second, so a step, its share of a commit and its viewers' updates together have about 60 µs.
+
+Unless a line says otherwise, figures are from a tenth of the scenario, one run each, on 15 CPUs that other jobs kept at a load average of 50 to 130.
+Cache misses inflate CPU times there, and latencies mean nothing. Millicores are samples of async-profiler whose stacks contain entity code.
+
+## A load that does not decay
+
+The example game could not carry a steady load. Each row but the last two was foreseen from its rules, and not run.
+
+| Decay | Change |
+|---|---|
+| Zombies are faster than players, so all end up chasing, and wandering takes the rest away from the players | A zombie wanders around its home, and chases only within 16 blocks of it |
+| Killed zombies are gone | A successor rises at the home, in the same edit |
+| Continuous bites kill every bot within seconds | A zombie withdraws for 10 s after a bite, and health regenerates |
+| Drops of whole stacks and deaths left bots without item types, and 2.6 to 4.2% of the trades were rejected within 90 s | Bots drop single items, and a death takes half of each stack: at most 0.2% |
+| Carts left their owners' views, so over 5% of the cart actions were skipped | A bot pushes toward itself, and turns only at an obstacle |
+
+The commits of the last quarter are then 0.99 to 1.06 of the second's. A mob costs 0.38 commits a second with combat, and a viewer in the town,
+with its 168 mobs, receives 4.5 kB/s for entities. No deposit was rejected.
+
+A rule's teleport broke the bots: one that died before the first phase stayed at its home, and never completed its scripted view. Bots now return at once.
+
+## Where the time went
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| The first step after every crossing ran on the rule thread, which the event loop waits for. Each visit searched every entity's exit tick, and the queue of visits was a tree. | The source chunk's schedule hands the entity over; exit ticks are cached; visits are queued by tick; no streams in `PositionFeed`. Measured together, and with the next row. | 238 millicores on workers | 175 |
+| Sparse mobs empty and fill chunks all the time. Each of three stores told every worker, and the owner listed the area. | Changes that concern only entities are reported every 4 s | 2,100 messages/s from stores to readers (390 without entities) | 560 |
+| A change of one entity copied the chunk's map, and each viewer compared all its entities | Listeners get the changed ids | 174 millicores on gateways | 153 |
+| Each viewer compared and encoded the same update | An entity keeps the encoded update to its successor | 17 of 153 for the comparison, and 36 of 236 for the encoding in a run with 2,320 players | Not measured |
+| A gateway kept each chunk within 4 of a viewer decoded twice, and loaded entities only from cached contents, which can be evicted first | Entities come from the snapshot directly, and empty chunks allocate almost nothing | 29,000 `Chunk` objects for 17,700 subscribed chunks | Fewer than 12,400 for 26,200 |
+
+Keeping a chunk in the index while it has departure records would have removed the churn entirely. But a chunk's last departure is never
+deleted, so every chunk that a mob has ever left would be leased near players.
+
+## Wrong guesses
+
+- Listing only the changed ids was expected to halve the gateways' cost, and saved an eighth. The cost is a few cache misses for each viewer and update, not the scan.
+- Extra frames were expected to be the largest cost. They rose by 16% at most, because entities' changes join frames that are due anyway.
+- The first run at full size, on an idle machine and before all changes above, collapsed: 79% of the edits failed, and the gateways collected garbage without a break.
+  It counted 19,600 omitted entities. That check compared with the bot's own position, while an overloaded gateway is seconds behind it, and a death moves the view.
+  It now also requires the origin of the last saved edit to be near. With 2,320 players on one overloaded gateway it counts none.
+  The old check also counted 2 in one of three runs through the faults. It logged no details, so neither count is explained beyond doubt.
+
+## Open
+
+- With 2,320 players on one gateway, entities took 38% of its event loop. A gateway also receives every container and machine delta of the chunks
+  within 4 of a viewer, and fetches their terrain a second time. A subscription to blocks and entities alone would remove both.
+- `entity_view_error_count` does not see an entity that a reconnection drops and shows again.
