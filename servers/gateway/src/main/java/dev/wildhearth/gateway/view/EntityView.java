@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.CodedOutputStream;
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
@@ -160,12 +161,15 @@ final class EntityView {
 
     /** Viewers share the encodings in {@code updates}, so only {@code otherFields} is encoded for each. */
     private static void appendMessage(FrameBuilder frame, byte[] otherFields, List<byte[]> updates) {
-        int contentOffset = frame.startMessage(ServerFrame.ENTITY_UPDATES_FIELD_NUMBER);
+        int length = otherFields.length;
+        for (byte[] update : updates) {
+            length += CodedOutputStream.computeByteArraySize(EntityUpdates.UPDATES_FIELD_NUMBER, update);
+        }
+        frame.appendFieldPrefix(ServerFrame.ENTITY_UPDATES_FIELD_NUMBER, length);
         frame.appendRaw(otherFields, 0, otherFields.length);
         for (byte[] update : updates) {
             frame.appendField(EntityUpdates.UPDATES_FIELD_NUMBER, update, 0, update.length);
         }
-        frame.finishMessageUnlessEmpty(contentOffset);
     }
 
     /** As for blocks, a busy gateway delays the distant changes first. */
