@@ -33,7 +33,7 @@ A rule's teleport broke the bots: one that died before the first phase stayed at
 | Sparse mobs empty and fill chunks all the time. Each of three stores told every worker, and the owner listed the area. | Changes that concern only entities are reported every 4 s | 2,100 messages/s from stores to readers (390 without entities) | 560 |
 | A change of one entity copied the chunk's map, and each viewer compared all its entities | Listeners get the changed ids | 174 millicores on gateways | 153 |
 | Each viewer compared and encoded the same update | An entity keeps the encoded update to its successor | 17 of 153 for the comparison, and 36 of 236 for the encoding in a run with 2,320 players | Not measured |
-| A gateway kept each chunk within 4 of a viewer decoded twice, and loaded entities only from cached contents, which can be evicted first | Entities come from the snapshot directly, and empty chunks allocate almost nothing | 29,000 `Chunk` objects for 17,700 subscribed chunks | Fewer than 12,400 for 26,200 |
+| A gateway kept each chunk within 4 of a viewer decoded twice, and loaded entities only from cached contents, which can be evicted first | Entities come from the snapshot directly, and empty chunks allocate almost nothing | 29,000 `Chunk` objects for 17,700 subscribed chunks | 7,400 for 26,200 |
 
 Keeping a chunk in the index while it has departure records would have removed the churn entirely. But a chunk's last departure is never
 deleted, so every chunk that a mob has ever left would be leased near players.
