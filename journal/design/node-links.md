@@ -58,6 +58,9 @@ A first version multiplied the interval by up to three. It ran on four CPUs at 8
 **The guess that a worker's cost follows its batches was wrong:** 60% fewer saved 5%. Replicas gain more. The tail, which was in the gateways' links, did not fall, so the adopted rule stops at twice the interval.
 **That final rule has not been timed.**
 
+With `TlsSocket` and the gateways' and stores' changes of 0.4.0, but fixed intervals, one run of each on an idle 32-core machine **missed both goals**. `standard.yaml` had a worst p99 of 30.4 ms on 11.4 cores.
+`dense.yaml`, with 5 and 2.5 ms, had a p99 of 1,850 ms on 15.2 cores, of which workers took 3.6; its gateways were saturated.
+
 ## A stall in each garbage collection
 
 In a scheduler trace, workers and replicas sometimes ran for 11 to 16 ms without sleeping. The profile has a likely cause. Twice in a cycle, Shenandoah arms the entry barrier of every compiled method, and the
