@@ -34,6 +34,8 @@ export interface EntityContainer {
   stackLimit: number;
   /** Empty if the container is open. Otherwise it has no slots. */
   closeReason: string;
+  /** Whether it is from an earlier connection, and so may lack edits even if its chunk is current. */
+  isStale: boolean;
 }
 
 /** Returns the position at a whole `tick`, in units of 1/256 block. It equals the one that rules compute. */
@@ -113,7 +115,7 @@ export class EntityView {
     if (welcome) {
       for (const id of this.entitiesById.keys()) this.unconfirmedIds.add(id);
       this.currentChunkKeys.clear();
-      this.containersById.clear();
+      for (const [id, container] of this.containersById) this.containersById.set(id, { ...container, isStale: true });
     }
     if (!entityUpdates) return;
     if (entityUpdates.worldTimeMillis) this.adjustClock(Number(entityUpdates.worldTimeMillis));
@@ -129,6 +131,12 @@ export class EntityView {
     }
   }
 
+  /** Drops the stale containers outside `requestedIds`, because the gateway closes only those that it has sent. */
+  retainContainers(requestedIds: ReadonlySet<bigint>): void {
+    for (const [id, { isStale }] of this.containersById)
+      if (isStale && !requestedIds.has(id)) this.containersById.delete(id);
+  }
+
   private applyContainerUpdate(update: EntityContainerUpdate): void {
     const { entityId, closeReason } = update;
     const previous = update.isSnapshot || closeReason ? undefined : this.containersById.get(entityId);
@@ -137,7 +145,12 @@ export class EntityView {
       (_, index) => previous?.slots[index],
     );
     for (const { index, items } of update.slots) slots[index] = items;
-    this.containersById.set(entityId, { slots, stackLimit: previous?.stackLimit ?? update.stackLimit, closeReason });
+    this.containersById.set(entityId, {
+      slots,
+      stackLimit: previous?.stackLimit ?? update.stackLimit,
+      closeReason,
+      isStale: false,
+    });
   }
 
   private adjustClock(worldMillis: number): void {

@@ -255,6 +255,7 @@ export class PlayerClient {
 
   closeEntityContainer(entityId: bigint): void {
     if (this.containerEntityIds.delete(entityId)) this.areEntityContainersSent = false;
+    this.entityView.retainContainers(this.containerEntityIds);
     this.sendRequests();
   }
 
@@ -414,6 +415,7 @@ export class PlayerClient {
     this.view.applyFrame(frame);
     this.predictedView.applyFrame(frame);
     this.entityView.applyFrame(frame);
+    this.entityView.retainContainers(this.containerEntityIds);
     if (frame.stampUnixMillis && this.options.maxEditAgeMillis)
       this.edits.setDeadline(
         frame.stampUnixMillis + BigInt(Math.round(Math.min(this.options.maxEditAgeMillis, MAX_EDIT_AGE_MILLIS))),

@@ -79,7 +79,10 @@ test("a container follows its entity, and a reconnection makes every chunk stale
   assert.deepEqual([view.isCurrent(0, 0), view.isCurrent(1, 0)], [false, true]);
 
   applyFrame(view, { entityUpdates: { containers: [{ entityId: 7n, closeReason: "out of reach" }] } });
-  assert.deepEqual(view.containers.get(7n), { slots: [], stackLimit: 0, closeReason: "out of reach" });
+  assert.deepEqual(view.containers.get(7n), { slots: [], stackLimit: 0, closeReason: "out of reach", isStale: false });
   applyFrame(view, { welcome: {} });
-  assert.deepEqual([view.containers.size, view.isCurrent(1, 0)], [0, false]);
+  view.retainContainers(new Set([7n]));
+  assert.deepEqual([view.containers.get(7n)?.isStale, view.isCurrent(1, 0)], [true, false]);
+  view.retainContainers(new Set());
+  assert.equal(view.containers.size, 0);
 });

@@ -6,6 +6,7 @@ import dev.wildhearth.protocol.GameMessage;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
+import java.util.Set;
 
 /** The events of one client, delivered on its {@link Scheduler}. A callback may call the client. */
 public interface ClientListener {
@@ -62,6 +63,9 @@ public interface ClientListener {
 
     /** Reports a call of {@link WildhearthClient#closeContainer}. */
     default void onContainerClosed(Position position) {}
+
+    /** Reports the entities whose containers the application has open, after each change. */
+    default void onEntityContainersRequested(Set<Long> entityIds) {}
 
     /** Reports the loss of an established connection. The client reconnects by itself. */
     default void onConnectionLost(String reason) {}

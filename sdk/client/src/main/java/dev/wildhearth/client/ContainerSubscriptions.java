@@ -37,6 +37,10 @@ final class ContainerSubscriptions {
         areEntityIdsSent &= !entityIds.add(entityId);
     }
 
+    Set<Long> copyEntityIds() {
+        return Set.copyOf(entityIds);
+    }
+
     void closeEntityContainer(long entityId) {
         areEntityIdsSent &= !entityIds.remove(entityId);
     }

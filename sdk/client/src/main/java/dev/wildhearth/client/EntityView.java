@@ -40,6 +40,7 @@ public final class EntityView implements ClientListener {
 
     private final Set<ResourceId> currentChunkIds = new HashSet<>();
     private final Map<Long, EntityContainer> containers = new HashMap<>();
+    private Set<Long> requestedIds = Set.of();
     private boolean hasWorldTime;
 
     /** The world time less the monotonic time. */
@@ -84,13 +85,21 @@ public final class EntityView implements ClientListener {
         return true;
     }
 
+    /** The gateway closes only the containers that it has sent. */
+    @Override
+    public void onEntityContainersRequested(Set<Long> entityIds) {
+        requestedIds = entityIds;
+        containers.entrySet().removeIf(entry -> entry.getValue().isStale() && !entityIds.contains(entry.getKey()));
+    }
+
     @Override
     public void onFrameReceived(ReceivedFrame frame) {
         ServerFrame fields = frame.getOtherFields();
         if (fields.hasWelcome()) {
             unconfirmedIds.addAll(entities.keySet());
             currentChunkIds.clear();
-            containers.clear();
+            containers.keySet().retainAll(requestedIds);
+            containers.replaceAll((_, container) -> container.asStale());
         }
         if (!fields.hasEntityUpdates()) {
             return;

@@ -7,6 +7,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.Welcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -78,6 +79,11 @@ record ListenerList(List<ClientListener> listeners, Scheduler scheduler) impleme
     @Override
     public void onContainerOpened(Position position) {
         notifyListeners(listener -> listener.onContainerOpened(position));
+    }
+
+    @Override
+    public void onEntityContainersRequested(Set<Long> entityIds) {
+        notifyListeners(listener -> listener.onEntityContainersRequested(entityIds));
     }
 
     @Override

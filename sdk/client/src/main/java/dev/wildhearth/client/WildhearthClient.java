@@ -196,11 +196,13 @@ public final class WildhearthClient {
         }
         containers.openEntityContainer(entityId);
         sender.scheduleFlush();
+        listener.onEntityContainersRequested(containers.copyEntityIds());
     }
 
     public void closeEntityContainer(long entityId) {
         containers.closeEntityContainer(entityId);
         sender.scheduleFlush();
+        listener.onEntityContainersRequested(containers.copyEntityIds());
     }
 
     /** Drops the current connection and continues through another gateway. */

@@ -23,7 +23,8 @@ final class EntityContainerView {
         /** It is between two chunks of which one lags. */
         record Pending() implements Lookup {}
 
-        record Absent() implements Lookup {}
+        /** While {@code isViewLoading}, the client may still show the entity and container of its previous connection. */
+        record Absent(boolean isViewLoading) implements Lookup {}
 
         record Shown(BlockPosition position, @Nullable Container container) implements Lookup {}
     }
@@ -76,6 +77,7 @@ final class EntityContainerView {
             Lookup lookup, Actor actor, Subscription subscription, EntityContainerUpdate.Builder update) {
         switch (lookup) {
             case Lookup.Pending _ -> {}
+            case Lookup.Absent(boolean isViewLoading) when isViewLoading && subscription.spec == null -> {}
             case Lookup.Absent _ -> closeContainer("the entity is not in view", subscription, update);
             case Lookup.Shown(BlockPosition position, Container container) -> {
                 if (!actor.canReach(position)) {

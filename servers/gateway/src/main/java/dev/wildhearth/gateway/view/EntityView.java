@@ -345,7 +345,7 @@ final class EntityView {
     private EntityContainerView.Lookup lookUpEntity(long entityId, FrameBuilder frame) {
         PublicEntity shown = shownEntities.get(entityId);
         if (shown == null) {
-            return new EntityContainerView.Lookup.Absent();
+            return new EntityContainerView.Lookup.Absent(!isCompletionReported);
         }
         Cell cell = cells.get(shown.chunkId().value());
         if (cell == null || cell.entities == null || !getEntities(cell).containsKey(entityId)) {

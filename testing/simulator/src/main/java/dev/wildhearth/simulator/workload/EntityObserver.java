@@ -6,6 +6,7 @@ import dev.wildhearth.client.EntityView;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.VisibleEntity;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
@@ -20,16 +21,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** One client's view of the {@link EntityPlugin}'s entities, which must never lose one that stays in range. */
 final class EntityObserver implements ClientListener {
+    private static final long VIEW_LOAD_MILLIS = 1000;
+
     private final EntityView view;
     private final Trace trace;
+    private final LongSupplier clock;
     private final Set<Long> shownIds = new HashSet<>();
     private final Set<Long> lostIds = new HashSet<>();
     private final SequencedSet<Long> openedIds = new LinkedHashSet<>();
 
+    private long loginMillis;
+
     EntityObserver(SimulatedCluster cluster) {
+        clock = cluster::getClockMillis;
         view = new EntityView(cluster.getSimulation()::getNowNanos);
         trace = cluster.getTrace();
     }
@@ -37,6 +45,21 @@ final class EntityObserver implements ClientListener {
     @Override
     public boolean needsEntities() {
         return true;
+    }
+
+    @Override
+    public void onConnected(Welcome welcome, int gatewayIndex) {
+        loginMillis = clock.getAsLong();
+    }
+
+    @Override
+    public void onEntityContainersRequested(Set<Long> entityIds) {
+        view.onEntityContainersRequested(entityIds);
+    }
+
+    /** A redirect can come at any time, and makes the view stale until it is loaded again. */
+    boolean hasLoggedInRecently() {
+        return clock.getAsLong() - loginMillis < VIEW_LOAD_MILLIS;
     }
 
     @Override
@@ -74,7 +97,7 @@ final class EntityObserver implements ClientListener {
             Optional<List<ItemStack>> expectedSlots =
                     Optional.ofNullable(isOpen ? stored.slots().get(entity.id()) : null);
             Optional<List<ItemStack>> actualSlots = view.findContainer(entity.id())
-                    .filter(EntityContainer::isOpen)
+                    .filter(container -> container.isOpen() && !container.isStale())
                     .map(EntityObserver::listUsedSlots);
             if (!actualSlots.equals(expectedSlots) || !view.isCurrent(entity.chunkId())) {
                 throw new AssertionError(

@@ -86,6 +86,9 @@ public final class EntityWorkload {
         cluster.getSimulation().runFor(ARRIVAL_TIME);
         StoredEntities stored = StoredEntities.readNearCenter(cluster);
         Map<Long, VisibleEntity> storedEntities = stored.entities();
+        cluster.waitUntil(
+                () -> observers.values().stream().noneMatch(EntityObserver::hasLoggedInRecently),
+                () -> "clients keep logging in");
         observers.forEach((client, observer) -> {
             List<Long> lostIds = observer.getLostIds().stream()
                     .filter(id -> storedEntities.containsKey(id) && !travelerIds.contains(id))

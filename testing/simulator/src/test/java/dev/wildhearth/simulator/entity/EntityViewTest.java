@@ -139,11 +139,11 @@ class EntityViewTest {
         }
         assertThat(totals).containsExactly(20);
         assertThat(world.countEdits("entity_crossing", "saved")).isEqualTo(4);
-        frameChecks.clear();
 
         viewer.getSdk().reconnect();
         cluster.runMillis(1000);
-        assertThat(countItems(view, cartId)).isEqualTo(20);
+        assertThat(totals).containsExactly(20);
+        assertThat(view.findContainer(cartId).orElseThrow().isStale()).isFalse();
         viewer.getSdk().closeEntityContainer(cartId);
         cluster.runMillis(200);
         assertThat(view.findContainer(cartId).orElseThrow().isOpen()).isFalse();
