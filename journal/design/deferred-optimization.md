@@ -41,3 +41,40 @@ Each half had been tried alone. A low priority alone leaves hot methods in their
 | 8 (chosen) | C2 keeps about a tenth of a saturated core. It was chosen by that calculation. |
 | Low at first, and normal later | Not built. Raising a priority needs a privilege. |
 | One CPU for all C2 threads while the machine is saturated | Not built. It is reversible, but every other thread would have to avoid that CPU. |
+
+## Real processes
+
+Each row is one run. The first two had a quarter of the load, 14 nodes on six cores, and under 0.05 cores of steal time; both were invalid for generator lag. The others had the standard load on 16 cores of an idle machine.
+
+| Variant | Cold start: failed | Last failed edit after a total power loss | C2's cores |
+|---|--:|--:|--:|
+| A quarter, unchanged | 0 | Over 54 s | 1.4 to 1.9 |
+| A quarter, the flags and nice 19 | 0 | 18 to 22 s | 0.3 to 1.2 |
+| Standard, unchanged (9a9c86ec) | 0.027% | Under 40 s | 3.7 to 4.7 |
+| Standard, unchanged, with 1.2 cores of steal time | 0.89% | Over 54 s | 4.5 |
+| Standard, the flags, nice 8, and stores that open at the normal priority | 0.26% | Under 36 s | 2.5 to 3 |
+
+The standard load reached 18,000 edits/s about 12 s sooner after the loss. So the recovery is faster, and **the cold start is not**: its p99 fell below 600 ms after 18 s with and without the change, and in the next 18 s it was 124 to 576 ms instead of 70 to 176, while C2 caught up.
+All five runs had clients that [left an overloaded gateway](refusals.md#a-dead-gateway). With free CPUs, 40 seeds of the simulator took 69.5 and 67.2 core-seconds with the flags, against 67.6 and 65.1, so the final code may be up to 3% slower.
+
+## Other changes
+
+None was measured by itself, and the last two not at all. The one run that included the second had 7.7 cores of steal time.
+
+| Change | Evidence |
+|---|---|
+| A store opens its database at the normal priority, and then lowers RocksDB's threads | Stores started 2 to 9 s after the last other node, and no login completes without them. |
+| Handshake threads have the normal priority until new players wait | In the first row, a gateway's two threads ran for 0.1 s and waited for 1.8 s of each second, for 20 s. |
+| While edits queue, 8 resumed players load distant chunks at a time, instead of 64, or of all after 10 s | The deferral ended while the backlog of edits drained. |
+
+## What stands in the way
+
+- The cores are saturated by work that is flat, and C2 still takes a sixth of them. Nice 19 was not run at full size.
+- In the first row's cold start, the slowest 1% waited 2.6 of 2.9 s in workers' queues. A worker's loop ran for 20 to 30% of the time, and waited for a core for 50 to 70%.
+- Machines keep their full rate while edits wait for cores, unless their own worker has a backlog. They are a quarter of the commits.
+- A new gateway can be judged slow, and then sends all its players to the others, which are as new. That happened in the second row.
+
+## Timing constants
+
+A search of the servers and the platform for constants that are a `Duration` or have a unit of time in their name finds 310 in 0.3.0, 366 before the changes to credits, and 381 with entities.
+`EditCredits` has five instead of six. No further family was deleted: [credits](credits.md#what-was-to-be-deleted) has the reasons for those that remain.
