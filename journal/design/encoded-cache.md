@@ -77,11 +77,19 @@ a block edit changes its player's inventory and sequence number, so it needs the
 `repair.yaml` ran once with these changes, through its first fault. **It still fails:** the wiped store took 51 s (limit 45), and the worst p99 was 222 ms during the rebuild and 378 ms before it (100).
 The process took 5 s to start, and its copies ended from 10 to 52 s after the fault. The servers used 15 of 16 cores. Hashing for the comparisons took 1.2 to 2.0, and reading and writing pages 0.4 to 0.7.
 
+## Votes from remembered checksums
+
+A profile of a quarter of `dense.yaml` was flat: the feed 19% of the stores' time, RocksDB's lookups and their threads 18%, checkpoints 16%, links 15%, and the collector 7%.
+The second copy of a read loaded terrain only to hash it, so `TerrainChecksums` now remembers those checksums in one array.
+
+In a thirty-second of that scenario, with a cache in proportion, it avoided 14% of all terrain loads over the run, and 27% in its last 100 s. That would be 3 to 4% of the stores' time.
+**The gain in CPU time was not shown:** the one run after the change lost 4.5 cores to steal, and used 1.09 cores against 1.03. A chunk's first read gains nothing, so neither do explorers of a large world.
+A digest stored beside each terrain row would help those too, but it is still a lookup, and five writers would have to maintain it.
+
 ## What to try next
 
-1. Store a digest with each terrain row, so that the second copy of a majority read loads no terrain. Reads are now a third of the stores' time.
-2. Give terrain its own small budget. It fills the cache, although over half of the reads and snapshots still go to RocksDB.
-3. In a comparison, reuse that digest for chunks without block changes, and hash a new copy while its pages arrive.
+1. Give terrain its own small budget. It fills the cache, although over half of the reads and snapshots still go to RocksDB.
+2. Hash a new copy while its pages arrive.
 
 ## Tests
 

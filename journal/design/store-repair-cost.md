@@ -81,8 +81,14 @@ Each figure is one run with 65,536 chunks of 25 KB. Other commits lie between th
 
 Under that load the servers then used 5.6 of their 6 cores. Of the stores' time, the loops took 25%, compilers 24%, hashing 17%, and reading and writing pages 15%.
 
+**At full size on an idle machine, `repair.yaml` still fails.** In one run each, without the long outage, the worst time to redundancy was 68 s before the group commit and 54 s
+with it (e9a86aca; limit 45). The `ack` p99 was 164 and 239 ms (100), nearly all of it between players and gateways, and one edit of the second run failed. The stores used 4.2 and 3.5 cores.
+Neither run was profiled. Next, find out whether `CopyRate` or the low-priority threads limit the copy there, and hash a new copy while its pages arrive.
+
 - **Wrong guess: that hashing decoded blocks would be cheaper than merging and recompressing them.** Decoding a chunk's 12 sections takes 170 µs. A merge takes 46 µs
   for one changed section, 11 µs if that was air, and 180 µs for five.
+- The faster start of empty stores shifted `ClusterRestartTest`, and showed that a refused read waited out its backoff, of up to 500 ms, although the store had begun to serve.
+  A store now sends an empty batch of replies at that moment, and the client asks again at once.
 - At full size, before the group commit, the stores ran 183 collections of 384 ms. Received pages are now decoded from one reused array, and a merge copies unchanged
   sections once. Neither was measured.
 

@@ -11,7 +11,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads and machine listings, from a worker or gateway to a chunk store. The store sends empty {@link Replies} as it accepts. */
+/** Reads and machine listings, from a worker or gateway to a chunk store. The store sends empty {@link Replies} as it accepts, and when it starts to serve further partitions. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
             Protocol.of("store-read", 8, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);

@@ -615,6 +615,11 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
                     store.lastReplyNanos = nowNanos;
                     store.receivingUntilNanos = Long.MIN_VALUE;
                     replies.forEach(reply -> handleReply(store, reply, nowNanos));
+                    if (replies.isEmpty()) {
+                        // The store may now serve what it has refused, so the next check asks it again without a
+                        // backoff.
+                        activeCalls.values().forEach(pending -> pending.refusingStores.remove(store));
+                    }
                 }
                 case ReadProtocol.LogReachability(boolean hasLeader) -> store.hasLogLeader = hasLeader;
                 case ReadProtocol.AreasChanged change -> handleAreaChange(store, change);

@@ -7,9 +7,11 @@ import dev.wildhearth.chunkstore.partition.PartitionTable;
 import dev.wildhearth.chunkstore.partition.StoreContext;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.AreaId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Accepts {@link ReadProtocol} connections, and tells them which areas' machines have changed. */
@@ -23,6 +25,7 @@ public final class ReadService implements PartitionTable.Listener {
      */
     private static final Duration ENTITY_NOTIFICATION_INTERVAL = Duration.ofSeconds(4);
 
+    private static final Duration SERVING_NOTIFICATION_INTERVAL = Duration.ofMillis(20);
     private static final Duration LOG_CHECK_PERIOD = Duration.ofMillis(500);
 
     /** Longer than a failover. */
@@ -31,6 +34,7 @@ public final class ReadService implements PartitionTable.Listener {
     private final StoreContext context;
     private final AreaNotifier machineNotifier;
     private final AreaNotifier entityNotifier;
+    private final Pacer servingPacer;
     private final Set<Connection<ReadProtocol.Response>> connections = new LinkedHashSet<>();
     private final Set<Connection<ReadProtocol.Response>> watchers = new LinkedHashSet<>();
     private long leaderlessCheckCount;
@@ -39,6 +43,10 @@ public final class ReadService implements PartitionTable.Listener {
         this.context = context;
         machineNotifier = new AreaNotifier(context.getLoop(), NOTIFICATION_INTERVAL, this::sendToWatchers);
         entityNotifier = new AreaNotifier(context.getLoop(), ENTITY_NOTIFICATION_INTERVAL, this::sendToWatchers);
+        servingPacer = new Pacer(
+                context.getLoop(),
+                SERVING_NOTIFICATION_INTERVAL,
+                () -> connections.forEach(connection -> connection.send(new ReadProtocol.Replies(List.of()))));
         context.getLoop().scheduleRepeating(LOG_CHECK_PERIOD, this::checkLogLeader);
         context.partitions().addListener(this);
         context.node()
@@ -77,6 +85,7 @@ public final class ReadService implements PartitionTable.Listener {
     public void onServingChanged(Partition partition) {
         if (partition.isServed()) {
             sendToWatchers(listAreas(partition));
+            servingPacer.requestRun();
         }
     }
 
