@@ -31,6 +31,9 @@ Each row is one run, and includes the command's start-up.
 
 The changes of a row were not measured apart. The last row saved CPU time but no time, which was the wrong guess: on 8 CPUs the stores compete for the same cores.
 
+A second series, after the group ingestion of a partition's tables, ran while the host took 6 to 13 cores as steal time. For 0.43, 3.1 and 5.8 GiB, `create` took 20.6, 17.9 and 66.1 s,
+`verify` 6.2, 5.6 and 11.1 s, and `restore` 27.3 and 19.1 s; the last restore was cut off. The first series' steal time was not recorded.
+
 The profiles are now flat. Per GiB, the command spends 1.2 s on two passes of SHA-256, 2 s on TLS and frames, 0.7 s each on Zstandard and on the page cache, and the
 rest on copies and compilers. A store's scanning thread reads 900 MiB/s.
 
