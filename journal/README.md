@@ -107,6 +107,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [The leaders under the load of 120,000 players](design/tenfold-leaders.md)
 - [Separate machines: packets are the bottleneck](design/scale.md)
 - [One tick on separate machines](design/separate-machines.md)
+- [Runs of 0.1.0 and 0.2.0 on separate machines](design/earlier-cluster-runs.md)
 - [Where the time goes](design/where-time-goes.md)
 - [Leaders avoid steal time](design/leader-placement.md)
 - [Comparing with peers](design/compare.md)

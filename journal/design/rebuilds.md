@@ -82,7 +82,7 @@ Three changes were considered:
 | `RowReplay` for any large backlog | Rejected without a trial. A peer may lack records that the log has, and a broken trail discards the copy. |
 | More than 4 hashing threads | Rejected without a trial. Four already hash several times what the link delivers. |
 
-The third run at `full` size, of 29e54df, **passed**; its [figures](../../docs/performance-cluster.md#repair) are in the manual. The return took
+The third run at `full` size, of 29e54df, **passed**; its [figures](earlier-cluster-runs.md#repair) are recorded separately. The return took
 18 s: the first of 8 replays ended 12 s after the start command, and the last 3 s later. The wiped store had its last copy after about
 64 s, which is 10 s later than in the second run. The machines and the numbers of gateways and workers changed too, so the run does not show
 what the prefetch contributes. An earlier start on these machines was abandoned before any player logged in, to take a newer build.

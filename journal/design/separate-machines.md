@@ -7,7 +7,7 @@ different days the release had 92 to 299 ms.
 
 ## Alternating runs
 
-[The manual](../../docs/performance-cluster.md#standard-load) has the table and method of 0d9fb70 against c33b0fc. Each run over the
+[The record of those runs](earlier-cluster-runs.md#standard-load) has the table and method of 0d9fb70 against c33b0fc. Each run over the
 release's next one is 0.61, 0.79 and 0.76; the medians give 0.79. Both versions slowed down from run to run as steal time rose, and the new
 code always ran first, so the ratios flatter it: over the release's previous run they are 0.95 and 0.83. Cores did not fall. **All three goals are missed.**
 

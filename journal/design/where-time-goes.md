@@ -9,6 +9,7 @@
 3. What breaks with the 280 stores and 2,048 partitions that 2 TB need? One machine ran 12 stores with that many partitions, and has no memory for 280.
    Eight stores share each of 36 machines, and hold a hundredth of the data.
 4. What limits 60,000 players, and does a lock failover then stop no chunk for over 1 s? One machine carries 24,000. This needs about 110 machines.
+5. Do the changes that follow from 1 and 2 bring the restart within 20 s? This repeats that run with shorter phases.
 
 ## 12,000 players on 40 machines
 
@@ -70,3 +71,54 @@ the default audit trail is a tenth of the volume, 0.8 GB here, and the stores ha
 - **Packets cost more than Java.** A gateway's 71,000 packets a second took 1.3 cores outside its JVM, which used 0.9.
 - **The lock service delays a restart.** When all replicas restart, each must answer before any counts. The one with the most steal time started after 7.4 s,
   voted after 9.9 s, and then answered nothing for 5 s, which deposed the first leader. It had 30,000 entries to apply, or 100 s of log.
+  Followers now apply a backlog in slices, as leaders did. Replaying before the election would also overlap the leader's share, but the log's replay
+  recognizes an old acceptance of a rollback by its term, which an election must first have raised.
+
+## 60,000 players on 142 machines
+
+The job is `testing/multi-host/scenarios/fivefold.yaml`, which is half of `tenfold.yaml`, on 94746a71 with the followers' slices. The 473 cores were 3 lock replicas of 4, 3 log replicas of 6,
+30 stores of 3, 30 gateways of 4, 15 workers of 3, 60 bot machines of 3 and a coordinator of 8. Steal time was 13 cores. The run is valid, all 14 invariants held, and no measured edit failed.
+**The worst p99 is 147 ms, against a limit of 100.**
+
+| Phase | Took | Limit, and how it was counted | 50%, 90%, all machines | Computing, sending, disk, steal, idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Generating 309 GB | 299 s | 202 s: 18,150 core-seconds on 90 cores | Stores: 218, 245, 299 s | Stores: 75, 9, 0, 3, 12 | Slower machine: the last lost 109 core-seconds to steal time, and needed 742 for what took the first 496. No other store can take its partitions. |
+| Stocking, 1.26 million edits | 69 s | 7 s at the 170,600 edits/s of the steady phase | One coordinator | Workers: 10, 12, 0, 1, 78 | Waiting, as above |
+| 60,000 logins with views | 55 s | 38 s: the stores' core time, if they had never been idle | Bots: 53, 55, 55 s; the first at 47 | Stores: 21, 41, 4, 2, 30. Gateways: 24, 32, 0, 2, 42 | No tail |
+| One edit: typical, slowest 1% | **42 ms, 221 ms** | 11 ms: five round trips of 2.0 ms and an fsync of 1.4 | p99 by gateway: 109, 187, 428 ms | Gateways: 12, 40, 0, 2, 46. Workers: 12, 26, 0, 3, 57. Lock: 6, 32, 4, 8, 50. Log: 7, 17, 3, 2, 70. Stores: 13, 23, 2, 3, 59 | Slower machines: the three last gateways are among the slowest processors, and retransmitted 35 to 46 segments a second against a median of 9. Two got verdicts. |
+| Lock failover, 1.7 million leases | **658 ms** for the chunk that waited longest | Not counted; the same measure was 806 ms without a fault | All bot shards: no slow second | As in the steady phase | The gateways' queues |
+| Audit: export of 15 GB | 113 s | 81 s: the coordinator's core time on 8 cores | Stores: 93, 100, 102 s | Coordinator: 54, 18, 0, 6, 22 | Waiting for the one receiver |
+| Audit: checking 36 million edits | 262 s | 230 s: 1,840 core-seconds on 8 cores | One coordinator | Busy 88, idle 12 | |
+
+| | `generator` | `player_link` | `worker_link` | `worker_queue` | `lease_wait` | `batch_timer` | `probe` | `commit_log` | Total |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Edit, typical | 0.8 | 13.1 | 10.8 | 0.2 | 0.2 | 2.2 | 3.8 | 11.0 | 42.1 |
+| Edit, slowest 1% | 2.6 | 146.0 | 51.7 | 1.5 | 0.7 | 2.1 | 4.6 | 11.8 | 221.0 |
+| Trade, typical | 0.0 | 13.5 | 11.0 | 0.4 | 13.5 | 0.2 | 3.7 | 10.8 | 53.2 |
+| Trade, slowest 1% | 0.0 | 141.0 | 46.9 | 1.7 | 18.3 | 0.4 | 4.9 | 12.3 | 225.6 |
+
+**The limit is the packet rate of the gateways' machines.** The two links that pass them take 198 of the slowest edits' 221 ms. At 44,000 packets a second, their kernel-only round
+trip was 7.9 ms at the median and 31 ms at p99; the other servers had 1.5 to 2.4 and 8. Their steal time was 0.07 cores, and their event loops ran for 0.38. A gateway
+sent 15,600 frames a second, or 7.8 per player, which with one TCP acknowledgement each would be 70% of its packets. The remedy is fewer frames of views while the gateway's round trips rise.
+It is not built. Behind the gateways there is room: no event loop ran for more than 0.49 cores, and the p99 of machine steps was 42 ms.
+
+All players start at once on cold JVMs, and over 1% of their edits failed in each of the first 45 s.
+
+**The first attempt was invalid.** It had 2,000 bots on each of 30 machines of 3 cores, at 899f3088, with 34 cores of steal time. The bots' collectors ran without a break in their 1.4 GiB,
+and two machines needed 130 s to catch up. Gateways counted 1,100 logins a second early in that time, of which redirects explain 470; the SDK may take its own lag for a silent gateway.
+The generator lag was 17 ms, the worst p99 2.7 s, and 0.2% of the edits failed. The invariants held, and the failover stopped a chunk for 454 ms. Bots on their own machine now get twice the heap.
+
+## 288 stores
+
+`many-stores.yaml` at 9350b7fb, with the leaders' rule for steal time, had 2,048 partitions and 20 GB per copy. Eight stores shared each of 36 machines of 4 cores; workers' machines had 3, and the rest was as for 12,000 players.
+Nothing broke: the bulk load took 37 s, a wiped store had its 234 MB back after 10 s, `world compare` matched 60 GB in 16 s, and all invariants held. But **a typical edit took 73 ms, and the worst p99 was 314**.
+The 47 cores of steal time explain part of it. The rest is messages whose number follows the stores, not the load:
+
+| Messages a second | 6 stores | 288 stores | Why |
+|---|--:|--:|---|
+| Stores to each gateway | 350 | 8,000 | A store that a gateway does not use still sends 20 heartbeats; the others send up to 40 updates |
+| The log's feed | 700 | 16,800 | Capped at 20,000. One follower sent all of it, while the other was judged slow. |
+| The log leader's position and heartbeats | Under 2,000 | 13,900 | 20 a second on each of a store's two connections |
+
+The log leader's machine had 48,000 packets a second, and the `commit_log` stage took 27 ms instead of 8. None of these rates was lowered: they bound how soon a client leaves a lagging store or replica, and the positions
+are the witnesses that reveal a rollback. A real 2 TB world needs ten stores, not 280. Expect that run to show correctness and repair times on these machines, and to miss the latency limits.
