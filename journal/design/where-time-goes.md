@@ -74,6 +74,22 @@ the default audit trail is a tenth of the volume, 0.8 GB here, and the stores ha
   Followers now apply a backlog in slices, as leaders did. Replaying before the election would also overlap the leader's share, but the log's replay
   recognizes an old acceptance of a rollback by its term, which an election must first have raised.
 
+### After the changes
+
+Question 5 ran at 51ba386d, on 40 other machines of the same sizes with only 6 cores of steal time, with warm caches and 60 s of steady load. It has the leaders' rule, the followers' slices and
+[deferred compilation](deferred-optimization.md), so it shows neither their separate gains nor how much came from the quieter machines. The run is valid, and all 15 invariants held.
+
+| | Before | After |
+|---|--:|--:|
+| Typical edit; slowest 1%; worst p99, ms | 32; 172; 142 | 33; 112; 113 |
+| All lose power: lock service ready; first save; p99 below 1 s, s after the restart | 15.7; 17; 28 | 10.0; 11; 23 |
+| `recovery_s` after the loss of all (limit 20) | Infinite | **25** |
+| `recovery_s` after a zone's loss (limit 20) | Infinite | **37** |
+
+The lock replicas had 14,000 to 23,000 entries to apply, and their first leader stayed. The 12 s after the first save go to logins and the backlog of edits.
+The zone held two of the four gateways. The other two then had 79,000 and 112,000 packets a second, 3,600 retransmissions a second, and kernel-only round trips of 1 and 2 s at p99, so edits
+took up to 4.3 s until players had moved back. None failed. That is the limit of the next section.
+
 ## 60,000 players on 142 machines
 
 The job is `testing/multi-host/scenarios/fivefold.yaml`, which is half of `tenfold.yaml`, on 94746a71 with the followers' slices. The 473 cores were 3 lock replicas of 4, 3 log replicas of 6,
@@ -86,7 +102,7 @@ The job is `testing/multi-host/scenarios/fivefold.yaml`, which is half of `tenfo
 | Stocking, 1.26 million edits | 69 s | 7 s at the 170,600 edits/s of the steady phase | One coordinator | Workers: 10, 12, 0, 1, 78 | Waiting, as above |
 | 60,000 logins with views | 55 s | 38 s: the stores' core time, if they had never been idle | Bots: 53, 55, 55 s; the first at 47 | Stores: 21, 41, 4, 2, 30. Gateways: 24, 32, 0, 2, 42 | No tail |
 | One edit: typical, slowest 1% | **42 ms, 221 ms** | 11 ms: five round trips of 2.0 ms and an fsync of 1.4 | p99 by gateway: 109, 187, 428 ms | Gateways: 12, 40, 0, 2, 46. Workers: 12, 26, 0, 3, 57. Lock: 6, 32, 4, 8, 50. Log: 7, 17, 3, 2, 70. Stores: 13, 23, 2, 3, 59 | Slower machines: the three last gateways are among the slowest processors, and retransmitted 35 to 46 segments a second against a median of 9. Two got verdicts. |
-| Lock failover, 1.7 million leases | **658 ms** for the chunk that waited longest | Not counted; the same measure was 806 ms without a fault | All bot shards: no slow second | As in the steady phase | The gateways' queues |
+| Lock failover, 1.7 million leases | **658 ms** for the chunk that waited longest | Not counted; the same measure was 806 ms without a fault | 52 of 60 bot shards had no later second with a p99 above 200 ms | As in the steady phase | Not separable from the steady phase's slow seconds |
 | Audit: export of 15 GB | 113 s | 81 s: the coordinator's core time on 8 cores | Stores: 93, 100, 102 s | Coordinator: 54, 18, 0, 6, 22 | Waiting for the one receiver |
 | Audit: checking 36 million edits | 262 s | 230 s: 1,840 core-seconds on 8 cores | One coordinator | Busy 88, idle 12 | |
 

@@ -29,7 +29,7 @@ class Host:
                     self.records_by_kind[record["kind"]].append(record)
         self.core_count = self.records_by_kind["start"][0]["core_count"]
         process_names = collections.Counter(record["process"] for record in self.records_by_kind["threads"])
-        self.name = max(process_names, key=process_names.get, default="idle")
+        self.name = max(process_names, key=lambda name: (get_role(name) != name, process_names[name]), default="idle")
 
     def list_intervals(self, kind: str, key: str) -> list[tuple[dict, dict]]:
         """Returns the first and last record of kind for each value of key, if they differ."""
