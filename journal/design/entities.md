@@ -58,6 +58,9 @@ These are from the simulator, whose time is not real, with one seed each.
 | Frames with entities to a viewer of 168 such mobs, without transport overhead | 1.7 kB/s | `EntityViewTest` |
 | A change of motion with one segment | 28 bytes, and about as many for the old value | `EntityTableTest` |
 
+Without entities, `EditBenchmark` with three edits per message allocates 3,203 to 3,275 bytes per edit before this work, and 3,243 to 3,283 with it,
+in three alternating runs. Its time was 4.6 to 7.7 and 4.9 to 8.5 µs on a busy machine, which cannot show a small difference. [Entities under load](entity-load.md) has the runs on real processes.
+
 The 28 bytes are more than the few that were planned: the tick takes 6 and the start 11. Both could be relative, to the spawn tick and to the chunk.
 
 ## Failures and wrong guesses
@@ -73,6 +76,7 @@ The 28 bytes are more than the few that were planned: the tick takes 6 and the s
 - **A client's computed position is no valid hint,** because it runs ahead of the crossing's commit. Updates therefore name the storing chunk.
 - **Workers competed for a chunk without end.** A worker that had set one motion in another's area then followed every entity of that chunk, and
   mobs always have a next crossing. One seed of 300 missed its liveness timeout, at four edits a second in the town. A worker now follows only its own entities there.
+- **A redirect closed an entity's container for a round trip,** because the SDKs dropped it at each login. One seed of 700 found that. It now stays, as stale.
 - **The checker rejected every completed teleport,** because saving the position removes a reserved key. No seed had teleports until mobs made them.
 
 Without the transits of `EntityView`, a viewer of 20 mobs saw as few as 13 while a store was paused. Without the stored tick, a paused worker saved steps twice.
