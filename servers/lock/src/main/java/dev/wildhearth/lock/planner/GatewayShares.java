@@ -100,9 +100,12 @@ final class GatewayShares {
                 .filter(gateway -> gateway.isOverloaded)
                 .count();
         boolean isLoginWave = detectLoginWave(nowNanos);
+        boolean isCongestionShared = congestedCount == gateways.size() || 3 * (congestedCount - 1) >= gateways.size();
         // Shedding adds logins, so it cannot relieve congestion that logins cause.
-        boolean mayLower =
-                !isLoginWave && congestedCount < gateways.size() && 3 * (congestedCount - 1) < gateways.size();
+        boolean mayLower = !isLoginWave && !isCongestionShared;
+        // Players outside their regions cost the most, so only moves can end a shared congestion that they cause.
+        boolean allowsAllMoves =
+                !isLoginWave && isCongestionShared && gateways.keySet().stream().noneMatch(isSlow);
         if (mayLower && nowNanos >= nextLowerNanos && !overloaded.isEmpty()) {
             nextLowerNanos = nowNanos + LOWER_INTERVAL_NANOS * overloaded.size();
             // A lower share would not relieve a gateway that has fewer players already, and would delay its refill.
@@ -125,9 +128,11 @@ final class GatewayShares {
                 .mapToInt(gateway -> gateway.load)
                 .max()
                 .orElse(0);
+        double maxLoadForMoves =
+                allowsAllMoves ? Double.POSITIVE_INFINITY : SHARED_CONGESTION_LOAD_FACTOR * maxCongestedLoad;
         var shares = new ArrayList<GatewayPlan.Share>();
         gateways.forEach((gatewayId, gateway) -> shares.add(new GatewayPlan.Share(
-                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, fullLoad, maxCongestedLoad))));
+                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, fullLoad, maxLoadForMoves))));
         return shares;
     }
 
@@ -148,11 +153,12 @@ final class GatewayShares {
                 / Math.max(1, gateways.keySet().stream().filter(isSlow.negate()).count());
     }
 
-    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double fullLoad, int maxCongestedLoad) {
+    /** A congested gateway takes moves only below {@code maxLoadForMoves}. */
+    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double fullLoad, double maxLoadForMoves) {
         if (gateway.load > fullLoad) {
             return gateway.isOverloaded ? GatewayPlan.Capacity.OVERLOADED : GatewayPlan.Capacity.FULL;
         }
-        if (gateway.isOverloaded && gateway.load >= SHARED_CONGESTION_LOAD_FACTOR * maxCongestedLoad) {
+        if (gateway.isOverloaded && gateway.load >= maxLoadForMoves) {
             return gateway.hasHandshakeBacklog ? GatewayPlan.Capacity.CLOSED : GatewayPlan.Capacity.CONGESTED;
         }
         return gateway.hasHandshakeBacklog ? GatewayPlan.Capacity.BACKLOGGED : GatewayPlan.Capacity.AVAILABLE;

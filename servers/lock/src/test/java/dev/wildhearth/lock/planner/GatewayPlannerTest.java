@@ -241,6 +241,37 @@ class GatewayPlannerTest {
         assertThat(new GatewayTable(plan, workers).isRelieving(restarted)).isFalse();
     }
 
+    /** A scattered player costs more, so a congestion that no shedding relieves would otherwise never end. */
+    @ParameterizedTest
+    @CsvSource({"3", "4"})
+    void sendsScatteredPlayersHomeWhileMostGatewaysAreCongested(int overloadedCount) {
+        startBusyCluster();
+        Collections.shuffle(playerGateways, random);
+        overloadedGateways.addAll(listedGateways.subList(0, overloadedCount));
+
+        runSeconds(120);
+
+        var table = new GatewayTable(plan, workers);
+        assertThat(IntStream.range(0, playerSlots.size())
+                        .filter(index -> !playerGateways
+                                .get(index)
+                                .equals(table.findPreferredNode(playerSlots.get(index), index)
+                                        .orElseThrow()))
+                        .count())
+                .isLessThan(playerSlots.size() / 20);
+    }
+
+    @Test
+    void sendsNoMovesToCongestedGatewaysWhileOneIsSlow() {
+        startBusyCluster();
+        overloadedGateways.addAll(listedGateways);
+        slowGateways.add(listedGateways.getFirst());
+
+        runSeconds(1);
+
+        assertThat(plan.shares()).noneMatch(share -> share.capacity().acceptsMoves());
+    }
+
     @Test
     void waitsLongerAfterEachRecurringOverload() {
         startCluster(4, 12);
