@@ -60,6 +60,10 @@ final class TransferLog {
     private final Set<EditId> dataWriterIds = new HashSet<>();
     private final Set<EditId> dataPayerIds = new HashSet<>();
 
+    // The entities that an edit has spawned or removed together with items, such as dropped stacks.
+    private final Map<EditId, Set<ResourceId>> spawnedCarrierIds = new HashMap<>();
+    private final Map<EditId, Set<ResourceId>> removedCarrierIds = new HashMap<>();
+
     private final Set<Holding> unreadHoldings = new HashSet<>();
     private final Set<EditId> unreadEditIds = new HashSet<>();
     private final Set<ResourceId> unreadResourceIds = new TreeSet<>();
@@ -170,7 +174,9 @@ final class TransferLog {
      * is worth, so a write of any counts as a payment. Containers that are public or have one owner do not pay each other.
      */
     boolean isPurchase(Hop hop) {
-        if (dataPayerIds.contains(hop.editId())) {
+        if (dataPayerIds.contains(hop.editId())
+                || excludesHolding(spawnedCarrierIds.get(hop.editId()), hop.recipient())
+                || excludesHolding(removedCarrierIds.get(hop.editId()), hop.sender())) {
             return true;
         }
         SlotTotals totals = requireNonNull(slotTotalsByEdit.get(hop.editId()));
@@ -280,8 +286,11 @@ final class TransferLog {
         if (writesData(delta)) {
             dataWriterIds.add(editId);
         }
-        if (streamDataWrites(delta)
-                .anyMatch(mutation -> !isTradeOffer(delta.resourceId(), mutation) && !createsCarrier(delta))) {
+        if (spawnsOrRemovesCarrier(delta)) {
+            (removesEntity(delta) ? removedCarrierIds : spawnedCarrierIds)
+                    .computeIfAbsent(editId, _ -> new HashSet<>())
+                    .add(delta.resourceId());
+        } else if (streamDataWrites(delta).anyMatch(mutation -> !isTradeOffer(delta.resourceId(), mutation))) {
             dataPayerIds.add(editId);
         }
     }
@@ -292,8 +301,16 @@ final class TransferLog {
                 && set.key().startsWith(TRADE_OFFER_PREFIX);
     }
 
-    /** An entity that is spawned to hold the items, such as a dropped stack, is their container and not their price. */
-    private static boolean createsCarrier(ResourceDelta delta) {
+    /** Carriers are the price of items, unless {@code holding} is in one of them, as for a drop or a pickup. */
+    private static boolean excludesHolding(@Nullable Set<ResourceId> carrierIds, Holding holding) {
+        return carrierIds != null && !carrierIds.contains(holding.resourceId());
+    }
+
+    private static boolean removesEntity(ResourceDelta delta) {
+        return delta.mutations().contains(new Mutation.SetEntity(Location.ENTITY_KEY, Optional.empty()));
+    }
+
+    private static boolean spawnsOrRemovesCarrier(ResourceDelta delta) {
         return delta.mutations().stream().anyMatch(Mutation.SetEntity.class::isInstance)
                 && delta.mutations().stream().anyMatch(Mutation.SetSlot.class::isInstance);
     }
@@ -310,10 +327,10 @@ final class TransferLog {
                 .filter(selection::revertsMutation);
     }
 
-    /** A new entity, or its data, may be what someone got for items. A removal gives nobody anything. */
+    /** An entity, or its data, may be what someone got or gave for items. A removed carrier accounts for none. */
     private static boolean mayPayWithEntity(ResourceDelta delta, Mutation mutation) {
         return (mutation instanceof Mutation.SetEntity || mutation instanceof Mutation.SetEntityData)
-                && !delta.mutations().contains(new Mutation.SetEntity(Location.ENTITY_KEY, Optional.empty()));
+                && !(removesEntity(delta) && spawnsOrRemovesCarrier(delta));
     }
 
     private Transfer createTransfer(EditId editId, ResourceDelta delta, Holding holding, long addedCount) {

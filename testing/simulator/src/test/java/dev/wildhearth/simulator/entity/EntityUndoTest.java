@@ -14,12 +14,15 @@ import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Conflict;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntityUndoTest {
     private final EntityWorld world = new EntityWorld();
@@ -275,6 +278,63 @@ class EntityUndoTest {
                                 .getFirst())
                         .forEach(transaction.getActorInventory()::addItems));
         assertThat(script.revertThief().debitedPlayerIds()).containsExactly(HOLDER_ID);
+        assertThat(List.of(script.countItems(chest, GOLD), script.countItems(HOLDER_ID, GOLD)))
+                .containsExactly(9L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void takesNoStolenItemsFromAPlayerWhoHasSoldAnEntityForThem(int cargoCount) {
+        BlockPosition chest = script.createChest(5, GOLD, 9);
+        long cartId = world.createCart(100, cargoCount);
+        script.startSelection();
+        script.withdrawItems(THIEF_ID, chest, GOLD, 9);
+        script.saveEdit(HOLDER_ID, transaction -> {
+            transaction.removeEntity(cartId, createHint(100)).forEach(transaction.getActorInventory()::addItems);
+            transaction.getInventory(THIEF_ID).moveItems(ItemStack.of(GOLD, 9), transaction.getActorInventory());
+        });
+        UndoReport report = script.revertThief();
+        assertThat(script.countItems(HOLDER_ID, GOLD)).isEqualTo(9 + cargoCount);
+        assertThat(report.purchases()).hasSize(1);
+    }
+
+    @Test
+    void takesNoStolenItemsFromAPlayerWhoWasPaidForANewEntityWithCargo() {
+        BlockPosition chest = script.createChest(5, GOLD, 9);
+        script.startSelection();
+        script.withdrawItems(THIEF_ID, chest, GOLD, 9);
+        script.saveEdit(HOLDER_ID, transaction -> {
+            ItemStack cargo = ItemStack.of(NaturalBlocks.LOG, 1);
+            transaction.declareCreated(cargo);
+            EntityWorld.spawnCart(transaction, 100).getContainer().addItems(cargo);
+            transaction.getInventory(THIEF_ID).moveItems(ItemStack.of(GOLD, 9), transaction.getActorInventory());
+        });
+        UndoReport report = script.revertThief();
+        assertThat(script.countItems(HOLDER_ID, GOLD)).isEqualTo(9);
+        assertThat(report.purchases()).hasSize(1);
+    }
+
+    @Test
+    void followsStolenItemsThroughADropAndAPickupOfSeveralStacks() {
+        BlockPosition chest = script.createChest(5, GOLD, 9);
+        script.startSelection();
+        script.withdrawItems(THIEF_ID, chest, GOLD, 9);
+        script.giveGold(THIEF_ID, OWNER_ID, 9);
+        script.saveEdit(
+                OWNER_ID,
+                transaction -> List.of(4, 5)
+                        .forEach(count -> transaction
+                                .getActorInventory()
+                                .moveItems(
+                                        ItemStack.of(GOLD, count),
+                                        EntityWorld.spawnCart(transaction, 100).getContainer())));
+        script.saveEdit(
+                HOLDER_ID,
+                transaction -> transaction
+                        .listEntitiesNear(createPosition(100), 1)
+                        .forEach(stack ->
+                                transaction.removeEntity(stack).forEach(transaction.getActorInventory()::addItems)));
+        assertThat(script.revertThief().purchases()).isEmpty();
         assertThat(List.of(script.countItems(chest, GOLD), script.countItems(HOLDER_ID, GOLD)))
                 .containsExactly(9L, 0L);
     }
