@@ -69,6 +69,9 @@ final class GatewayShares {
     private long referenceTotalLoad;
     private long loginWaveEndNanos = Long.MIN_VALUE;
 
+    /** Gateways recover from a shared congestion one after another, and the last one's players would congest the others. */
+    private long sheddingResumeNanos = Long.MIN_VALUE;
+
     GatewayShares(List<GatewayPlan.Share> shares, Predicate<NodeId> isSlow, long nowNanos) {
         this.isSlow = isSlow;
         shares.forEach(
@@ -101,8 +104,11 @@ final class GatewayShares {
                 .count();
         boolean isLoginWave = detectLoginWave(nowNanos);
         boolean isCongestionShared = congestedCount == gateways.size() || 3 * (congestedCount - 1) >= gateways.size();
+        if (isCongestionShared && congestedCount > 0) {
+            sheddingResumeNanos = nowNanos + MIN_RECOVERY_DELAY_NANOS;
+        }
         // Shedding adds logins, so it cannot relieve congestion that logins cause.
-        boolean mayLower = !isLoginWave && !isCongestionShared;
+        boolean mayLower = !isLoginWave && nowNanos >= sheddingResumeNanos;
         // Players outside their regions cost the most, so only moves can end a shared congestion that they cause.
         boolean allowsAllMoves =
                 !isLoginWave && isCongestionShared && gateways.keySet().stream().noneMatch(isSlow);

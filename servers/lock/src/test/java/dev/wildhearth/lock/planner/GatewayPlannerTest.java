@@ -262,6 +262,21 @@ class GatewayPlannerTest {
     }
 
     @Test
+    void shedsNobodyForThirtySecondsAfterSharedCongestion() {
+        startCluster(4, 12);
+        NodeId gateway = listedGateways.getFirst();
+        overloadedGateways.addAll(listedGateways);
+        runSeconds(10);
+
+        overloadedGateways.retainAll(List.of(gateway));
+        runSeconds(29);
+        assertThat(getShare(gateway)).isEqualTo(Shares.FULL);
+
+        runSeconds(3);
+        assertThat(getShare(gateway)).isLessThan(Shares.FULL);
+    }
+
+    @Test
     void sendsNoMovesToCongestedGatewaysWhileOneIsSlow() {
         startBusyCluster();
         overloadedGateways.addAll(listedGateways);
