@@ -43,7 +43,7 @@ class EntityOverloadTest {
             cluster.waitUntil(() -> stepCountsById.size() == PLAYER_COUNT * MOBS_PER_PLAYER);
             cluster.servers
                     .getNodes(Role.WORKER)
-                    .forEach(node -> node.getMachine().setCpuCosts(CpuCosts.MEASURED.scale(40)));
+                    .forEach(node -> node.getMachine().setCpuCosts(CpuCosts.MEASURED.scale(55)));
             areMobsStopped = false;
             stepCountsById.replaceAll((_, _) -> 0);
 
