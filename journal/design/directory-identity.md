@@ -41,6 +41,10 @@ Two wrong guesses:
 With two worlds created by the release's own build, the foreign log replica exited at the first start after the upgrade with
 its files unchanged, the others adopted theirs, and the cluster served once the right directory was back.
 
+The first build with cluster version 2 broke this. A replica must hear its peers to judge its log, and their announcement
+wrote `cluster-version-active-2` into the foreign directory, which would have activated that version in its own world.
+Deleting the file at the refusal would miss a crash before it, so the version now stays in memory until the adoption ends.
+
 A majority of directories from one other world outvotes the rest.
 
 ## Tests

@@ -60,6 +60,7 @@ public final class RaftReplicaFactory implements Replica.Factory {
 
     private RaftReplica openReplica(StateMachine stateMachine, Replica.LeadershipListener listener) {
         try {
+            context.network().getClusterVersion().resumeWrites();
             return RaftReplica.start(context, identity, settings, stateMachine, listener);
         } catch (IOException exception) {
             throw createFailure(exception);

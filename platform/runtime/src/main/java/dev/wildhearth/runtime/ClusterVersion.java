@@ -35,6 +35,7 @@ public final class ClusterVersion implements VersionGate.Policy {
 
     private volatile Announcement announcement;
     private volatile int preparedVersion;
+    private volatile boolean areWritesDeferred;
 
     /** Why this node cannot follow the cluster version that a peer has announced. */
     private volatile @Nullable String problem;
@@ -103,6 +104,9 @@ public final class ClusterVersion implements VersionGate.Policy {
     public void prepareVersion(int version) throws IOException {
         if (version > preparedVersion) {
             requireSupport(version);
+            if (areWritesDeferred) {
+                throw new IOException("the data directory is not yet known to belong to this world");
+            }
             if (files != null) {
                 files.writePreparedVersion(version);
             }
@@ -114,7 +118,7 @@ public final class ClusterVersion implements VersionGate.Policy {
     public void activateVersion(int version) throws IOException {
         if (version > getActiveVersion()) {
             requireSupport(version);
-            if (files != null) {
+            if (files != null && !areWritesDeferred) {
                 files.writeActiveVersion(version);
                 LOGGER.info("activated: cluster_version={}", version);
             }
@@ -122,6 +126,22 @@ public final class ClusterVersion implements VersionGate.Policy {
             announcement = new Announcement(release, version);
             problem = null;
         }
+    }
+
+    /**
+     * Keeps an activated version in memory until {@link #resumeWrites}, for a directory that may belong to another world.
+     * Returned to that world, a marked directory would activate the version there. The node must store no data meanwhile.
+     */
+    public void deferWrites() {
+        areWritesDeferred = true;
+    }
+
+    /** Durably stores the version that was activated since {@link #deferWrites}. */
+    public void resumeWrites() throws IOException {
+        if (areWritesDeferred && files != null) {
+            files.writeActiveVersion(getActiveVersion());
+        }
+        areWritesDeferred = false;
     }
 
     /** Adopts a higher version of {@code peer}. Returns the reason for which the two cannot exchange messages, if any. */

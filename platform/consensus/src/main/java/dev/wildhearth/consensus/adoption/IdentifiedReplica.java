@@ -33,6 +33,7 @@ public final class IdentifiedReplica implements Replica {
         summaryEncoder = context.loop().createBlockingExecutor("raft-summary", 1);
         anonymousDigests = origin.anonymousLog().map(AnonymousLog::getDigests).orElse(List.of());
         if (origin.needsAdoption()) {
+            context.network().getClusterVersion().deferWrites();
             var adoption = new Adoption(context, origin.anonymousLog().orElseThrow(), isAdopted -> {
                 if (!isAdopted) {
                     anonymousDigests = List.of();

@@ -20,6 +20,7 @@ import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +121,21 @@ class ClusterVersionTest {
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("release=old supported_versions=1-1 prepared_version=2 cluster_version=1");
         assertThat(listFiles(CLIENT_ID)).isEqualTo(files);
+    }
+
+    @Test
+    void storesNoVersionWhileWritesAreDeferred() throws IOException {
+        Files.createDirectories(nodes.directory.getDataDirectory(SERVER_ID));
+        ClusterVersion version = loadVersion(SERVER_ID, NEW);
+        version.deferWrites();
+
+        assertThatThrownBy(() -> version.prepareVersion(2)).isInstanceOf(IOException.class);
+        assertThat(version.receiveAnnouncement(CLIENT_ID, new ClusterVersion.Announcement(NEW, 2)))
+                .isEmpty();
+        assertThat(loadVersion(SERVER_ID, NEW).getPreparedVersion()).isEqualTo(1);
+
+        version.resumeWrites();
+        assertThat(loadVersion(SERVER_ID, NEW).getActiveVersion()).isEqualTo(2);
     }
 
     @Test
