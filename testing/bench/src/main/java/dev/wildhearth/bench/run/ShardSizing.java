@@ -59,11 +59,11 @@ public final class ShardSizing {
     }
 
     /**
-     * Doubles the heap of a process that need not share its machine with servers. With few cores, a process that falls behind
+     * Triples the load's part of the heap for a process that need not share its machine with servers. With few cores, a process that falls behind
      * otherwise collects without a break, and does not catch up. See journal/design/where-time-goes.md.
      */
     public static int computeDedicatedHeapMib(Scenario scenario, int processShardCount, int shardCount) {
-        return 2 * computeHeapMib(scenario, processShardCount, shardCount);
+        return BASE_HEAP_MIB + 3 * (computeHeapMib(scenario, processShardCount, shardCount) - BASE_HEAP_MIB);
     }
 
     private static double computePeakEditsPerSecond(Scenario scenario) {
