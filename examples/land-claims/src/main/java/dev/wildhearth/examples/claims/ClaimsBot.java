@@ -48,10 +48,12 @@ public final class ClaimsBot implements BotDriver {
 
     @Override
     public void handleResult(Action action, EditResult result) {
+        Position anchor = action.anchor();
         if (action.actionId() == ClaimsPlugin.CLAIM_CHUNK_ACTION_ID
+                && anchor != null
                 && result.isSaved()
-                && !claims.contains(action.anchor())) {
-            claims.add(action.anchor());
+                && !claims.contains(anchor)) {
+            claims.add(anchor);
         }
     }
 
