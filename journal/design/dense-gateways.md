@@ -5,7 +5,9 @@
 `dense.yaml` had a worst p99 of 1.1 s against a goal of 50 ms, while machine steps, which skip the gateways, took 60 to 85 ms. In the slowest 1% of edits,
 `player_link` was 0.8 to 2.4 s, also with 22 cores or 80 GiB.
 
-**The goal is not shown to be met.** A quarter of the load reaches a worst p99 of 48 ms on five cores, and still misses the visibility limits.
+**The goal is not shown to be met.** With all changes, a quarter of the load on five cores had a worst p99 of 48 ms, against 166 in one profiled run of the old code on a busier host. It missed the visibility limits,
+with a p99 of 115 to 160 ms for near changes. That includes one stall, probably from the measuring script's read of the gateway's `smaps`. A repetition without that read
+lost its CPUs to other work after 35 measured seconds, and had a worst p99 of 1.5 s.
 The last full run that this page covers, at 90cd2f14, had a p99 of 1.85 s. It preceded the loop's priority and both changes of [the planner](#players-outside-their-regions).
 `standard.yaml` had a worst p99 of 30 ms there, against 36 before and a goal of 25.
 
