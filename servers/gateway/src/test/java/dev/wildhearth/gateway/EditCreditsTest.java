@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The player uses every credit, and each window is answered at once after a round trip. */
 class EditCreditsTest {
@@ -21,6 +22,7 @@ class EditCreditsTest {
             runRound(0, delayMillis, delayMillis);
         }
 
+        assertThat(credits.getWindowSize()).isBetween(expectedSize, expectedSize + 1);
         assertThat(getCreditCount()).isBetween(expectedSize, expectedSize + 1);
     }
 
@@ -33,6 +35,16 @@ class EditCreditsTest {
         }
 
         assertThat(getCreditCount()).isBetween(expectedSize, expectedSize + 1);
+    }
+
+    @Test
+    void reportedRoundTripDoesNotEnlargeWindowAtWorkers() {
+        for (int round = 0; round < 40; round++) {
+            runRound(0, 10, 4000);
+        }
+
+        assertThat(getCreditCount()).isEqualTo(EditWindow.SIZE);
+        assertThat(credits.getWindowSize()).isEqualTo(EditWindow.SIZE * 250 / 4000 + 6);
     }
 
     @Test
@@ -73,10 +85,21 @@ class EditCreditsTest {
     }
 
     @Test
+    void refusesNothingWhileBacklogOfOutageDrains() {
+        runRound(0, 4000, 4000);
+
+        assertBacklogDrainsWithoutRefusals();
+    }
+
+    @Test
     void refusesNothingWhileBacklogOfTwoOutagesDrains() {
         runRound(0, 2000, 2000);
         runRound(1800, 2000, 2000);
 
+        assertBacklogDrainsWithoutRefusals();
+    }
+
+    private void assertBacklogDrainsWithoutRefusals() {
         for (long waitMillis = 3500; waitMillis >= 0; waitMillis -= 100) {
             runRound(waitMillis, 300, 300);
             assertThat(credits.isRefusing()).isFalse();
@@ -94,10 +117,11 @@ class EditCreditsTest {
         assertThat(credits.isRefusing()).isTrue();
     }
 
-    @Test
-    void refusesNothingWithoutStandingQueue() {
+    @ParameterizedTest
+    @ValueSource(longs = {10, 200})
+    void refusesNothingWithoutStandingQueue(long serverLatencyMillis) {
         for (long waitMillis = 0; waitMillis <= 9000; waitMillis += 300) {
-            runRound(waitMillis, 200, 600);
+            runRound(waitMillis, serverLatencyMillis, 600);
             assertThat(credits.isRefusing()).isFalse();
         }
     }

@@ -142,16 +142,10 @@ final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, Client
 
     @Override
     public Transport.Connection connect(int gatewayIndex, Handler handler) {
-        if (link.isStalled()) {
-            // The handshake is lost.
-            return new Transport.Connection() {
-                @Override
-                public void send(ClientFrame frame) {}
+        return link.isStalled() ? new DelayedConnection(gatewayIndex, handler) : openConnection(gatewayIndex, handler);
+    }
 
-                @Override
-                public void close() {}
-            };
-        }
+    private Transport.Connection openConnection(int gatewayIndex, Handler handler) {
         connectionCount++;
         latestHandler = handler;
         ConnectionHandler<byte[]> session = fixture.gateways.get(gatewayIndex).acceptPlayer(new GatewaySide(handler));
@@ -176,6 +170,31 @@ final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, Client
     @Override
     public void onFrame(ServerFrame frame, int frameBytes) {
         view.applyFrame(frame);
+    }
+
+    /** Opens when its handshake has crossed the stalled link, unless the SDK has closed it by then. */
+    private final class DelayedConnection implements Transport.Connection {
+        private Optional<Transport.Connection> connection = Optional.empty();
+        private boolean isClosed;
+
+        DelayedConnection(int gatewayIndex, Handler handler) {
+            link.sendUp(() -> link.sendDown(0, () -> {
+                if (!isClosed) {
+                    connection = Optional.of(openConnection(gatewayIndex, handler));
+                }
+            }));
+        }
+
+        @Override
+        public void send(ClientFrame frame) {
+            connection.orElseThrow().send(frame);
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            connection.ifPresent(Transport.Connection::close);
+        }
     }
 
     private final class GatewaySide implements PlayerConnection {

@@ -102,11 +102,9 @@ final class EditChecker {
         if (ruleId >= GameDefinitions.FIRST_PLUGIN_RULE_ID) {
             ActionModel.expectPluginRule(ruleId, changes);
         }
-        changes.getData()
-                .remove(new EditChanges.DataKey(
-                        Location.ofInventory(effects.getFirst().commit().playerId())
-                                .resourceId(),
-                        TELEPORT_KEY));
+        var teleportKey = new EditChanges.DataKey(
+                Location.ofInventory(effects.getFirst().commit().playerId()).resourceId(), TELEPORT_KEY);
+        changes.getData().computeIfPresent(teleportKey, (_, change) -> change.value().length == 0 ? null : change);
         checkExplanation(effects, changes);
     }
 

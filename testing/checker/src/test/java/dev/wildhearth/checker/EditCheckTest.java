@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.checker.format.EditStatus;
 import dev.wildhearth.checker.format.Permissions;
 import dev.wildhearth.checker.format.SentEdit;
+import dev.wildhearth.checker.format.Write;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.protocol.game.PlaceBlock;
 import java.nio.file.Path;
@@ -157,6 +158,24 @@ class EditCheckTest {
         CheckResult checkResult = run.assertViolations(Invariant.ATOMICITY, Invariant.ITEM_CONSERVATION);
 
         assertThat(checkResult.toString()).contains("itemType=1 expectedTotal=10 storedTotal=11");
+    }
+
+    @Test
+    void acceptsLoginThatEndsTeleport() {
+        run.commitWrites(PLAYER_ID, 0, 0, writeTeleport(new byte[0]));
+
+        run.assertViolations();
+    }
+
+    @Test
+    void detectsTeleportByLoginWithoutRule() {
+        run.commitWrites(PLAYER_ID, 0, 0, writeTeleport(new byte[] {1}));
+
+        run.assertViolations(Invariant.ATOMICITY);
+    }
+
+    private static RunFixture.ResourceWrite writeTeleport(byte[] value) {
+        return new RunFixture.ResourceWrite(INVENTORY.resourceId(), new Write.DataWrite("wildhearth/teleport", value));
     }
 
     private long sendPlacement(EditStatus replyStatus) {

@@ -29,7 +29,6 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
-import dev.wildhearth.world.Teleport;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
 import dev.wildhearth.world.undo.EditId;
@@ -165,9 +164,8 @@ final class StorageConverter {
                 case SetCustomData set when set.key().startsWith(Ban.KEY_PREFIX) -> {}
                 // The engine keeps an undo's pauses under these keys, which no rule can write.
                 case SetCustomData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
-                // Like positions, a login or the saving of a position changes these, and no rule can write them.
-                case SetCustomData set
-                when set.key().equals(PlayerRecord.SESSION_KEY) || set.key().equals(Teleport.DATA_KEY) -> {}
+                // Like positions, a login or the saving of a position changes this key, and no rule can write it.
+                case SetCustomData set when set.key().equals(PlayerRecord.SESSION_KEY) -> {}
                 case Mutation.SetBlockData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
                 case SetCustomData(String key, byte[] value) ->
                     writes.add(new Write.DataWrite(key, abbreviateData(value)));

@@ -97,9 +97,12 @@ final class EntityObserver implements ClientListener {
             Optional<List<ItemStack>> expectedSlots =
                     Optional.ofNullable(isOpen ? stored.slots().get(entity.id()) : null);
             Optional<List<ItemStack>> actualSlots = view.findContainer(entity.id())
-                    .filter(container -> container.isOpen() && !container.isStale())
+                    .filter(EntityContainer::isOpen)
                     .map(EntityObserver::listUsedSlots);
-            if (!actualSlots.equals(expectedSlots) || !view.isCurrent(entity.chunkId())) {
+            boolean isContainerStale = view.findContainer(entity.id())
+                    .filter(container -> container.isOpen() && container.isStale())
+                    .isPresent();
+            if (!actualSlots.equals(expectedSlots) || isContainerStale || !view.isCurrent(entity.chunkId())) {
                 throw new AssertionError(
                         "an entity is stale, or its container differs: client=%s entity=%s expected=%s actual=%s"
                                 .formatted(client, entity, expectedSlots, view.findContainer(entity.id())));

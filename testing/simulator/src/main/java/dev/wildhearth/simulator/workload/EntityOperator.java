@@ -20,6 +20,7 @@ final class EntityOperator {
     private final PlacementClient placement;
     private final BanClient bans;
     private final Set<Long> bannedIds = new HashSet<>();
+    private final Set<Long> everBannedIds = new HashSet<>();
 
     EntityOperator(SimulatedCluster cluster, Choices choices) {
         this.cluster = cluster;
@@ -31,12 +32,17 @@ final class EntityOperator {
 
     /** The ban suspends the steps of the player's entities, and ends within two seconds of its confirmation. */
     void banPlayer(long playerId) {
+        everBannedIds.add(playerId);
         if (bannedIds.add(playerId)) {
             cluster.getTrace().addCount("bans", 1);
             Duration duration = choices.drawDuration(1, 2000);
             var _ = bans.setBan(playerId, Optional.of(new Ban(Ban.PERMANENT, true, "")))
                     .whenComplete((_, _) -> cluster.getSimulation().schedule(duration, () -> liftBan(playerId)));
         }
+    }
+
+    boolean wasBanned(long playerId) {
+        return everBannedIds.contains(playerId);
     }
 
     /** A version has the number of its rollout. The request can be lost. */

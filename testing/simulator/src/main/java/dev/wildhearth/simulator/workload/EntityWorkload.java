@@ -123,6 +123,10 @@ public final class EntityWorkload {
         operator.finishOperations();
     }
 
+    boolean wasBanned(long playerId) {
+        return operator.wasBanned(playerId);
+    }
+
     public void stopMobs() {
         plugin.stopMobs();
     }

@@ -15,6 +15,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -26,7 +27,7 @@ public final class PlayerClient {
     private final PlayerRecorder recorder;
     private final WorldView view = new WorldView();
     private final WildhearthClient sdk;
-    private boolean mayBeBanned;
+    private BooleanSupplier wasBanned = () -> false;
     private boolean isClosed;
 
     /** Starts logging in. Without {@code followsRedirects}, it acts like a client of release 0.2.0. */
@@ -80,9 +81,9 @@ public final class PlayerClient {
         return view;
     }
 
-    /** Makes a kick or ban an expected end of this client. */
-    public void expectBan() {
-        mayBeBanned = true;
+    /** Makes a kick or ban an expected end of this client once {@code newWasBanned} is true. */
+    public void expectBan(BooleanSupplier newWasBanned) {
+        wasBanned = newWasBanned;
     }
 
     public boolean isClosed() {
@@ -139,7 +140,7 @@ public final class PlayerClient {
             isClosed = true;
             logEvent(() -> "closed: " + cause.getMessage());
             if (cause.getCode() != Disconnect.Code.CODE_UNSPECIFIED && cause.getCode() != Disconnect.Code.SUPERSEDED) {
-                if (!mayBeBanned
+                if (!wasBanned.getAsBoolean()
                         || (cause.getCode() != Disconnect.Code.BANNED && cause.getCode() != Disconnect.Code.KICKED)) {
                     throw new AssertionError("gateway refused a correct client: code=" + cause.getCode() + " message="
                             + cause.getMessage());

@@ -47,6 +47,7 @@ public final class Workload {
     private final Map<PlayerClient, PredictedView> predictedViews = new LinkedHashMap<>();
     private final SimulatedChunkCache chunkCache = new SimulatedChunkCache();
     private boolean isStopped;
+    private boolean isPaused;
     private int stepCount;
 
     public Workload(SimulatedCluster cluster, HistoryRecorder history) {
@@ -83,6 +84,11 @@ public final class Workload {
         playerIds.forEach(playerId -> submitAction(clients.getFirst(), ActionGenerator.grantSupplies(playerId)));
         waitUntilResolved();
         runStep();
+    }
+
+    /** While {@code newIsPaused} is true, the players stay connected and start no further step. */
+    public void setPaused(boolean newIsPaused) {
+        isPaused = newIsPaused;
     }
 
     public void stopPlayers() {
@@ -144,6 +150,9 @@ public final class Workload {
             return;
         }
         cluster.getSimulation().schedule(choices.drawDuration(1, maxStepIntervalMillis), this::runStep);
+        if (isPaused) {
+            return;
+        }
         replaceClosedClients();
         PlayerClient client = choices.drawElement(clients);
         var generator = new ActionGenerator(choices, client, playerIds);
@@ -228,7 +237,7 @@ public final class Workload {
         } else {
             client = new PlayerClient(cluster, history, playerId, settings, followsRedirects);
         }
-        entities.ifPresent(_ -> client.expectBan());
+        entities.ifPresent(workload -> client.expectBan(() -> workload.wasBanned(playerId)));
         choices.drawSubset(Town.CHESTS).forEach(client.getSdk()::openContainer);
         clients.add(client);
     }

@@ -260,7 +260,7 @@ class EntitySchedulingTest {
         cluster.runMillis(1000);
         assertThat(ownerIds).containsExactlyInAnyOrder(OWNER_ID, THIEF_ID);
 
-        script.getClient(THIEF_ID).expectBan();
+        script.getClient(THIEF_ID).expectBan(() -> true);
         NodeContext admin = cluster.servers.startClientHost();
         CompletableFuture<?> ban = new BanClient(admin, new PlacementClient(admin))
                 .setBan(THIEF_ID, Optional.of(new Ban(Ban.PERMANENT, true, "")));

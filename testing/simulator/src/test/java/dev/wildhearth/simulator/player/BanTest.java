@@ -198,7 +198,7 @@ class BanTest {
                         disconnects.add(cause);
                     }
                 });
-        client.expectBan();
+        client.expectBan(() -> true);
         return client;
     }
 }

@@ -18,6 +18,7 @@ import dev.wildhearth.simulator.workload.EntityWorkload;
 import dev.wildhearth.simulator.workload.Workload;
 import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoSelection;
+import dev.wildhearth.world.undo.Conflict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +62,8 @@ class EntityUndoFaultTest {
             run.stopFaults();
             // A mob's own step, or a vetoed crossing, has replaced these motions.
             assertThat(run.operator.revertEdits(selection).conflicts())
-                    .allMatch(conflict -> conflict.location().endsWith(" motion"));
+                    .allMatch(conflict -> conflict.kind() == Conflict.Kind.CHANGED_SINCE
+                            && conflict.location().endsWith(" motion"));
             assertThat(run.readContents()).isEqualTo(expectedContents);
             run.assertInvariantsHold();
         }
@@ -74,11 +76,17 @@ class EntityUndoFaultTest {
             Choices choices = run.cluster.getChoices();
             run.workload.startPlayers();
             run.faults.startFaults();
-            // Faults prolong each undo, and further play would give the next one ever more edits.
-            run.simulation.schedule(Duration.ofSeconds(30), run.workload::stopPlayers);
             var selections = new ArrayList<UndoSelection>();
             for (int count = 0; count < 4; count++) {
+                run.workload.setPaused(false);
                 run.simulation.runFor(choices.drawDuration(500, 3000));
+                // Faults prolong each undo, and unlimited play would give the next one ever more edits.
+                int undoCount = count + 1;
+                run.simulation.schedule(Duration.ofSeconds(30), () -> {
+                    if (selections.size() == undoCount) {
+                        run.workload.setPaused(true);
+                    }
+                });
                 int center = SimulationSettings.WORLD_SIDE_CHUNKS / 2;
                 selections.add(
                         switch (choices.random().nextInt(3)) {

@@ -19,6 +19,7 @@ import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
@@ -242,6 +243,18 @@ class UndoTest {
         assertThat(operator.revertEdits(GRIEFING).previouslyRevertedEditCount()).isEqualTo(1);
 
         assertThat(readContents()).isEqualTo(expectedContents);
+    }
+
+    @Test
+    @KnownBug(id = "console-2", failure = "changes of the second preview")
+    void previewCountsNoChangesOfEarlierUndo() {
+        cluster.saveEdit(griefer, withdrawStone(TOWN_CHEST, 32));
+        var expectedChanges = operator.revertEdits(GRIEFING).changes();
+        cluster.saveEdit(griefer, withdrawStone(TOWN_CHEST, 32));
+
+        assertThat(operator.previewEdits(GRIEFING).changes())
+                .as("changes of the second preview")
+                .isEqualTo(expectedChanges);
     }
 
     @Test
