@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -75,8 +76,10 @@ public final class MajorityQueries {
         /** The stores that have refused with an {@link UnconfirmedRecordsException} in this pass. */
         private final List<NodeId> unconfirmedStores = new ArrayList<>();
 
+        /** Each store's latest failure, since an unreachable store's must not hide another's reason. */
+        private final Map<NodeId, String> failuresByStore = new TreeMap<>();
+
         private Optional<T> agreement = Optional.empty();
-        private String lastFailure = "none";
         private int copyCount;
         private int passCount;
 
@@ -95,9 +98,6 @@ public final class MajorityQueries {
 
         void startPass() {
             var copies = new ArrayList<>(partitionView.getServingStores(partition));
-            if (copies.isEmpty()) {
-                lastFailure = "no serving store is known";
-            }
             passCount++;
             unconfirmedStores.clear();
             copyCount = copies.size();
@@ -123,11 +123,12 @@ public final class MajorityQueries {
             var _ = request.apply(store).whenComplete((answer, failure) -> {
                 try {
                     if (failure == null) {
+                        failuresByStore.remove(store);
                         addAnswer(store, answer);
                     } else {
                         retryNanosByStore.put(store, 2 * loop.getMonotonicNanos() - startNanos);
                         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                        lastFailure = String.valueOf(cause);
+                        failuresByStore.put(store, String.valueOf(cause));
                         if (cause instanceof UnconfirmedRecordsException) {
                             unconfirmedStores.add(store);
                         }
@@ -182,8 +183,9 @@ public final class MajorityQueries {
         }
 
         private void failQuery(String reason) {
-            result.completeExceptionally(new IOException("%s: partition=%d answering_stores=%s last_failure=%s"
-                    .formatted(reason, partition, answersByStore.keySet(), lastFailure)));
+            String failures = copyCount == 0 ? "no serving store is known" : failuresByStore.toString();
+            result.completeExceptionally(new IOException("%s: partition=%d answering_stores=%s failures=%s"
+                    .formatted(reason, partition, answersByStore.keySet(), failures)));
         }
     }
 }
