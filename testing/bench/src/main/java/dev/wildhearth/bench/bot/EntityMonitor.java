@@ -2,6 +2,7 @@ package dev.wildhearth.bench.bot;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.wildhearth.bench.result.Sample;
+import dev.wildhearth.client.Action;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.EntityView;
@@ -17,10 +18,13 @@ import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +49,16 @@ final class EntityMonitor implements ClientListener {
     /** The origins of the unanswered edits, by sequence number. */
     private final Map<Long, Position> originsByEdit = new HashMap<>();
 
-    /** An overloaded gateway is seconds behind the bot's moves. Its position is between this one and the bot's. */
+    /** The origins of the edits that are not yet sent, oldest first. */
+    private final Queue<Position> queuedOrigins = new ArrayDeque<>();
+
+    /** The last position that the gateway has reported, or at which it has saved a later edit. */
     private Position confirmedPosition = Position.getDefaultInstance();
+
+    private long lastSentSequenceNumber;
+
+    /** The edits up to this one were sent before the gateway's last report of the position. */
+    private long reportSequenceNumber;
 
     private long byteCount;
     private int errorCount;
@@ -57,14 +69,26 @@ final class EntityMonitor implements ClientListener {
     }
 
     @Override
+    public void onEditSubmitted(Action action) {
+        queuedOrigins.add(viewerPosition.get().orElse(confirmedPosition));
+    }
+
+    @Override
+    public void onEditDropped(Action action) {
+        queuedOrigins.poll();
+    }
+
+    @Override
     public void onEditSent(Edit edit) {
+        queuedOrigins.poll();
+        lastSentSequenceNumber = edit.getSequenceNumber();
         originsByEdit.put(edit.getSequenceNumber(), edit.getOrigin());
     }
 
     @Override
     public void onEditResolved(EditResult result) {
         Position origin = originsByEdit.remove(result.sequenceNumber());
-        if (origin != null && result.isSaved()) {
+        if (origin != null && result.isSaved() && result.sequenceNumber() > reportSequenceNumber) {
             confirmedPosition = origin;
         }
     }
@@ -74,7 +98,7 @@ final class EntityMonitor implements ClientListener {
         ServerFrame fields = frame.getOtherFields();
         if (fields.hasWelcome() || fields.hasCorrectedPosition()) {
             confirmedPosition = fields.hasWelcome() ? fields.getWelcome().getPosition() : fields.getCorrectedPosition();
-            originsByEdit.clear();
+            reportSequenceNumber = lastSentSequenceNumber;
         }
         if (!frame.getOtherFields().hasEntityUpdates()) {
             return;
@@ -101,7 +125,7 @@ final class EntityMonitor implements ClientListener {
             if (entity != null) {
                 viewerPosition
                         .get()
-                        .filter(position -> isNear(entity, position) && isNear(entity, confirmedPosition))
+                        .filter(position -> isNear(entity, position) && isNearGatewayPath(entity))
                         .map(position -> new BlockPosition(position.getX(), position.getY(), position.getZ()))
                         .ifPresent(position -> removalsById.put(
                                 entityId,
@@ -119,6 +143,16 @@ final class EntityMonitor implements ClientListener {
         byteCount = 0;
         errorCount = 0;
         return counts;
+    }
+
+    /**
+     * The SDK sends each edit from its origin, so an overloaded gateway has the viewer at one of these positions. They need
+     * not lie between {@link #confirmedPosition} and the bot, which may have turned back since.
+     */
+    private boolean isNearGatewayPath(VisibleEntity entity) {
+        return isNear(entity, confirmedPosition)
+                && Stream.concat(originsByEdit.values().stream(), queuedOrigins.stream())
+                        .allMatch(origin -> isNear(entity, origin));
     }
 
     private static boolean isNear(VisibleEntity entity, Position position) {
