@@ -47,6 +47,25 @@ deleted, so every chunk that a mob has ever left would be leased near players.
   It now also requires the origin of the last saved edit to be near. With 2,320 players on one overloaded gateway it counts none.
   The old check also counted 2 in one of three runs through the faults. It logged no details, so neither count is explained beyond doubt.
 
+## View errors under overload
+
+An overloaded run at full size still counted 4,270 errors. The check assumed that the gateway has the viewer between the last saved edit's origin and the bot.
+But the SDK sends each edit from its origin, and a bot can walk away and return while those edits are pending. The gateway then rightly removes a column
+of chunks next to the bot. The check now requires the origins of all queued and unanswered edits to be near too.
+
+Both checks judged the same frames of about a fifth of the scenario, with two gateways and 4 server cores, one run each:
+
+| Town | Old check | New check |
+|---|---|---|
+| 400 players | 1 | 0 |
+| 600 players, until the end of the load | 25 | 0 |
+| 400 players at 0.6 chunks/s instead of 0.27, with 70% of the edits failing | 1,489 | 79 |
+
+In 1,285 of the 1,489, a pending edit's origin was at least 5 chunks from the entity, which is beyond the view. No frame had an entity twice.
+
+The other 79 come from 11 frames, and are unexplained (view-1). Six of those frames, with 71 errors, also made 27 to 51 chunks stale, as a move of the view by
+three or more chunks would. The check still forgets the origins of dropped and rejected edits, which may be the cause. The run at full size was not repeated.
+
 ## Open
 
 - With 2,320 players on one gateway, entities took 38% of its event loop. A gateway also receives every container and machine delta of the chunks
