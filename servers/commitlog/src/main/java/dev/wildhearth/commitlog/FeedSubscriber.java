@@ -47,6 +47,9 @@ final class FeedSubscriber {
     private boolean isLagging;
     private boolean hasSentSinceHeartbeat;
 
+    /** The first request names the store's history. An earlier message could replace that with a rolled-back log's. */
+    private boolean hasReceivedRequest;
+
     FeedSubscriber(Connection<FeedMessage> connection, LogStateMachine state, StorePositionGuard positionGuard) {
         this.connection = connection;
         this.state = state;
@@ -57,6 +60,7 @@ final class FeedSubscriber {
     }
 
     void handleRequest(FeedRequest request) {
+        hasReceivedRequest = true;
         switch (request) {
             case FeedRequest.ExpectHistory(QualifiedPosition witness) -> unconfirmedWitness = witness;
             case FeedRequest.Follow(int partition, long position) -> {
@@ -79,6 +83,9 @@ final class FeedSubscriber {
     }
 
     void sendHeartbeatIfIdle() {
+        if (!hasReceivedRequest) {
+            return;
+        }
         if (!confirmWitness()) {
             connection.send(createMessage(
                     0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Optional.empty()));
