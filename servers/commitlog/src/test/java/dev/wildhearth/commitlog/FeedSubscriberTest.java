@@ -43,7 +43,8 @@ class FeedSubscriberTest {
         subscriber.sendHeartbeatIfIdle();
         assertThat(messages).isEmpty();
 
-        subscriber.handleRequest(new FeedRequest.ExpectHistory(new QualifiedPosition(21, 5)));
+        long storePosition = state.getPartitions().getPosition() + 1;
+        subscriber.handleRequest(new FeedRequest.ExpectHistory(new QualifiedPosition(storePosition, 5)));
         subscriber.sendHeartbeatIfIdle();
         assertThat(messages)
                 .extracting(message -> message.recoveryState().isPresent())
