@@ -69,6 +69,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Fewer and cheaper frames](design/fewer-frames.md)
 - [The gateway's heap and its collections](design/gateway-memory.md)
 - [Gateways with 6,000 players](design/dense-gateways.md)
+- [Runs of 0.4.0 and 0.5.0 on an idle machine](design/idle-machine-runs.md)
 - [Limits that belong to the player](design/gateway-limits.md)
 - [TLS handshakes in a burst](design/handshakes.md)
 - [Pacing a connection by its receipts](design/link-pacing.md)
