@@ -122,7 +122,7 @@ All players start at once on cold JVMs, and over 1% of their edits failed in eac
 
 **The first attempt was invalid.** It had 2,000 bots on each of 30 machines of 3 cores, at 899f3088, with 34 cores of steal time. The bots' collectors ran without a break in their 1.4 GiB,
 and two machines needed 130 s to catch up. Gateways counted 1,100 logins a second early in that time, of which redirects explain 470; the SDK may take its own lag for a silent gateway.
-The generator lag was 17 ms, the worst p99 2.7 s, and 0.2% of the edits failed. The invariants held, and the failover stopped a chunk for 454 ms. Bots on their own machine now get twice the heap.
+The generator lag was 17 ms, the worst p99 2.7 s, and 0.2% of the edits failed. The invariants held, and the failover stopped a chunk for 454 ms. Bots on their own machine now get about twice the heap.
 
 ## 288 stores
 
