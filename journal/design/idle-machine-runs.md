@@ -1,6 +1,6 @@
 # Runs of 0.4.0 and 0.5.0 on an idle machine
 
-Each row is one run on a virtual machine with 32 cores, as root, with 16 server cores unless stated. All invariants held in each.
+Each row is one run on a virtual machine with 32 cores, as root, with 16 server cores unless stated. All invariants held in each, unless its row says otherwise.
 None alternated with an earlier release, and the rows of one table differ in several changes, so they show causes only where the effect is large.
 
 ## What limits `dense.yaml`
@@ -18,6 +18,7 @@ These runs had 75 to 80 s of warm-up instead of 120, and 40 or 60 s measured. Th
 | 90cd2f14 with timers, batches of 5 and 2.5 ms | 47, 1,850 | 2,336 | 15.2; 6.2 | 0.01 | Each gateway has 264,000 chunks: [players are outside their regions](dense-gateways.md#players-outside-their-regions) |
 | ad1f82b2 | 44, 3,770 | 5,983 | 15.4; 6.9 | 0.61 | Edits still time out 95 s after the cold start |
 | Without shedding; invalid for its generator lag | 1,210, over 10,000 | 9,669 | 15.2; 6.4 | 3.35 | With that steal time, 37% of the edits fail |
+| cc4476be, with the planner's fixes and the full warm-up | 25, 83 | 41 | 15.2; 7.0 | 0.03 | Edits time out for 80 s, and then none fails. The worst class has 130 ms, and visibility 445. Each gateway collects for a third of the time. |
 
 So the load is at the capacity of 16 cores, and a run's result depends on whether it has recovered from its cold start.
 
@@ -35,7 +36,10 @@ So the load is at the capacity of 16 cores, and a run's result depends on whethe
 | `chat.yaml` | About fbb7e309 | Passes | 13 | 3.8 | 0.02 | Messages take 40 ms at the median and 76 at p99, and none is lost |
 | `survival.yaml` | The early build with entities | Fails | Over 10,000 | 14.8 | 0.10 | 79% of the edits fail |
 | `survival.yaml`, 40 s measured | About fbb7e309 | Fails | Over 10,000 | 15.6 | 0.36 | 41% fail; gateways collect without a break; 4,270 view errors |
+| `survival.yaml` | cc4476be | Fails | Over 10,000 | 15.7 | 0.06 | 35% fail, and 12,300 view errors by the check before its second correction. It did not drain; the invariants' result was not kept. |
+| `standard.yaml` | cc4476be | Passes | 34 | 12.1 | 0.03 | |
+| `upgrade.yaml` | cc4476be | Fails | 150 | 13.2 | 1.47 | No edit failed, and no limit was missed. The reason was not kept. |
 
 One round of `compare` at about f08ccb8e gave 93,000 edits/s in `town` and 46,000 in `spread`, against 301,000 and 327,000 of batched PostgreSQL.
-Version 0.1.0 had 297,000 and 207,000. The suspects are credits, which split a player's burst into several frames, the deferred optimization within a warm-up
+At cc4476be, `town` had 131,000, and `spread` 77,000 on one worker. Version 0.1.0 had 297,000 and 207,000. The suspects are credits, which split a player's burst into several frames, the deferred optimization within a warm-up
 of 16 s, and a planner that no longer gives `spread` to one worker.
