@@ -25,7 +25,10 @@ public final class LeaderChanger {
         }
     }
 
-    /** Returns once the target leads. Throws {@link ClusterException} if the leader refuses, or on a timeout. */
+    /**
+     * Returns once the target leads. A refused request is repeated, because a replica that has just started is refused until it has caught up and
+     * regained its clients. Throws {@link ClusterException} with the last refusal after {@code timeout}.
+     */
     public void transferLeadership(Duration timeout) {
         Polling.waitUntil(
                 this::tryTransfer,
@@ -46,12 +49,10 @@ public final class LeaderChanger {
             lastObstacle = "its group has no leader";
             return false;
         }
-        lastObstacle = "the leader's attempts did not finish";
-        sendRequest(leaders.getFirst())
+        lastObstacle = sendRequest(leaders.getFirst())
                 .flatMap(TransferProtocol.Response::refusal)
-                .ifPresent(refusal -> {
-                    throw new ClusterException("%s keeps the leadership: %s".formatted(leaders.getFirst(), refusal));
-                });
+                .map(refusal -> "%s keeps the leadership (%s)".formatted(leaders.getFirst(), refusal))
+                .orElse("the leader's attempts did not finish");
         return false;
     }
 

@@ -25,9 +25,8 @@ final class LeadershipTransfer {
 
     private ClientRank leaderRank = ClientRank.LOWEST;
 
-    // Consecutive ticks in which a voter that keeps up had a higher rank than the leader, or a lower one.
+    /** Consecutive ticks in which a voter that keeps up had a higher rank than the leader. */
     private long outrankedTickCount;
-    private long outrankingTickCount;
 
     private int remainingTicks;
     private int ticksSinceAttempt = RaftContext.HEALTH_TIMEOUT_TICKS;
@@ -51,10 +50,6 @@ final class LeadershipTransfer {
 
     /** Returns why {@code target} cannot take over, or else starts an attempt if one is due. */
     Optional<String> startAttemptTo(NodeId target) {
-        if (listWorseVoters().contains(target) && !exceedsRankDelay(outrankingTickCount)) {
-            // A client may still be connecting, and the operator's command repeats its request.
-            return Optional.empty();
-        }
         Optional<String> obstacle = findObstacle(target).or(() -> findStealObstacle(target));
         if (obstacle.isEmpty() && isDue()) {
             startAttempt(List.of(target), "an operator's request");
@@ -76,8 +71,7 @@ final class LeadershipTransfer {
         leaderRank = clientRank;
         List<NodeId> betterVoters = listBetterVoters();
         outrankedTickCount = betterVoters.isEmpty() ? 0 : outrankedTickCount + 1;
-        outrankingTickCount = listWorseVoters().isEmpty() ? 0 : outrankingTickCount + 1;
-        if (isDue() && exceedsRankDelay(outrankedTickCount)) {
+        if (isDue() && outrankedTickCount > RANK_TRANSFER_DELAY.dividedBy(raft.getTickPeriod())) {
             startAttempt(betterVoters, "a follower reaches more clients");
         }
         if (isDue() && raft.node().slowNodes().contains(raft.node().nodeId())) {
@@ -133,10 +127,6 @@ final class LeadershipTransfer {
     private List<NodeId> listWorseVoters() {
         return followers.findVoters(
                 follower -> follower.isKeepingUp() && leaderRank.isHigherThan(follower.getClientRank()));
-    }
-
-    private boolean exceedsRankDelay(long tickCount) {
-        return tickCount > RANK_TRANSFER_DELAY.dividedBy(raft.getTickPeriod());
     }
 
     private List<NodeId> listTargetsWithLessSteal() {

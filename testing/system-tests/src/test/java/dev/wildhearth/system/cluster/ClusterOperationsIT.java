@@ -10,6 +10,7 @@ import dev.wildhearth.system.CommandResult;
 import dev.wildhearth.system.TestClusters;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +41,7 @@ class ClusterOperationsIT {
                             .isTrue();
                     player.waitForProgress();
                 }
+                assertTransferWaitsForTarget(cluster);
 
                 for (Role role : List.of(Role.WORKER, Role.CHUNKSTORE, Role.LOCK, Role.COMMITLOG)) {
                     runCommand("cluster add --host local-0 --role " + role);
@@ -57,6 +59,17 @@ class ClusterOperationsIT {
             assertThat(cluster.findRunningNodes()).isEmpty();
             assertThat(directory.getLogFile(NodeId.parse("worker-1"))).content().contains("stopped: handed_over=true");
         }
+    }
+
+    /** The leader refuses the target until it has started, caught up and regained its clients. */
+    private void assertTransferWaitsForTarget(Cluster cluster) {
+        NodeId target = NodeId.parse("lock-2");
+        cluster.killNodes(List.of(target));
+        var transfer =
+                CompletableFuture.runAsync(() -> runCommand("cluster transfer-leadership --timeout 3m --id " + target));
+        runCommand("cluster up");
+        transfer.join();
+        assertThat(cluster.fetchStatus(target).leader()).isTrue();
     }
 
     private void assertSecondProcessRefused(Cluster cluster) {
