@@ -4,33 +4,30 @@ import dev.wildhearth.engine.BlockUpdate;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
-import dev.wildhearth.engine.RuleOutput;
-import dev.wildhearth.worker.commit.BatchedEdit;
-import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerMetrics;
-import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.Outcome;
-import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
 
 /** One run of a block's rule. If that is rejected, the step commits only the removal or postponement of the update. */
-final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
+final class BlockUpdateStep extends ScheduledStep {
     /** Block updates are counted as the steps of machines with this label. */
     private static final String METRICS_LABEL = "block_update";
 
     private final ChunkVisit visit;
     private final BlockUpdate update;
-    private final long startNanos;
     private PreparedEdit edit;
-    private RuleOutput output = RuleOutput.NONE;
     private boolean isRejected;
     private boolean isFinished;
 
     BlockUpdateStep(ChunkVisit visit, BlockUpdate update, boolean isIsolated) {
+        super(
+                visit.worker,
+                visit.context,
+                visit.getChunkId(),
+                visit.worker.loop().getMonotonicNanos());
         this.visit = visit;
         this.update = update;
-        startNanos = visit.worker.loop().getMonotonicNanos();
         edit = update.prepareRun(isIsolated);
     }
 
@@ -46,14 +43,13 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
 
     @Override
     protected boolean tryExecute() {
-        switch (visit.context.rules().executeEdit(edit, visit.getChunkId())) {
+        switch (context.rules().executeEdit(edit, visit.getChunkId())) {
             case ExecutionResult.Applied applied
             when applied.isIdle() -> getMetrics().idle().increment();
-            case ExecutionResult.Applied applied -> commitChanges(applied);
+            case ExecutionResult.Applied applied -> commitChanges(applied, update.getRuleId(), 0);
             case ExecutionResult.Rejected rejected -> {
-                // A notification leaves no trace while an update is pending, so no edit may precede the removal, and
-                // the
-                // removal's commit guards all that the rule has read.
+                // A notification leaves no trace while an update is pending, so no edit may precede the removal,
+                // and the removal's commit guards all that the rule has read.
                 if (tryPrepareRejection(rejected.isFault(), edit.getResources())) {
                     return tryExecute();
                 }
@@ -77,26 +73,11 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
         return !Refusals.isUnavailability(outcome)
                 && tryPrepareRejection(
                         true,
-                        visit.worker
-                                .engine()
-                                .prepareEmptyEdit(visit.getChunkId())
-                                .getResources());
+                        worker.engine().prepareEmptyEdit(visit.getChunkId()).getResources());
     }
 
     @Override
-    public boolean isDelayed() {
-        return false;
-    }
-
-    @Override
-    public RuleOutput getOutput() {
-        return output;
-    }
-
-    @Override
-    public void onCommitted(Commit commit) {
-        visit.worker.messages().publishMessages(visit.getChunkId(), commit.position(), output.messages());
-        getMetrics().latency().recordNanos(commit.commitNanos() - startNanos);
+    void onSaved() {
         (isRejected ? getMetrics().rejected() : getMetrics().saved()).increment();
     }
 
@@ -116,19 +97,6 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
         return true;
     }
 
-    private void commitChanges(ExecutionResult.Applied applied) {
-        output = applied.output();
-        CommitPipeline pipeline = visit.context.pipeline();
-        pipeline.addEdit(
-                this,
-                applied.changes(),
-                new ResourceDelta.Cause(
-                        0,
-                        pipeline.getNextEditNumber(),
-                        update.getRuleId(),
-                        applied.changes().size()));
-    }
-
     /** The next tick's updates do not wait for the commit, which can take longer than a tick. */
     private void finishStep() {
         if (!isFinished) {
@@ -137,7 +105,8 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
         }
     }
 
-    private WorkerMetrics.MachineMetrics getMetrics() {
-        return visit.worker.metrics().getMachineMetrics(METRICS_LABEL);
+    @Override
+    WorkerMetrics.MachineMetrics getMetrics() {
+        return worker.metrics().getMachineMetrics(METRICS_LABEL);
     }
 }

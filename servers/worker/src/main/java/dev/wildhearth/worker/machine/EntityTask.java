@@ -4,35 +4,32 @@ import dev.wildhearth.engine.EntityEdit;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
-import dev.wildhearth.engine.RuleOutput;
-import dev.wildhearth.worker.commit.BatchedEdit;
-import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerMetrics;
-import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.Outcome;
-import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
 
 /** One crossing or step of an entity. A rejected crossing is followed by a stop, and a failed one is repeated. */
-final class EntityTask extends PendingEdit implements BatchedEdit {
+final class EntityTask extends ScheduledStep {
     // Entities' edits are counted as the steps of machines with these labels.
     private static final String CROSSING_LABEL = "entity_crossing";
     private static final String STEP_LABEL = "entity_step";
 
     private final EntityVisit visit;
     private final EntityEdit plannedEdit;
-    private final long startNanos;
     private PreparedEdit edit;
-    private RuleOutput output = RuleOutput.NONE;
     private boolean isStop;
     private boolean isFinished;
 
     EntityTask(EntityVisit visit, EntityEdit plannedEdit) {
+        super(
+                visit.worker,
+                visit.context,
+                plannedEdit.chunkId(),
+                visit.worker.loop().getMonotonicNanos());
         this.visit = visit;
         this.plannedEdit = plannedEdit;
-        startNanos = visit.worker.loop().getMonotonicNanos();
-        edit = plannedEdit.prepareRun(visit.worker.engine());
+        edit = plannedEdit.prepareRun(worker.engine());
     }
 
     @Override
@@ -47,14 +44,15 @@ final class EntityTask extends PendingEdit implements BatchedEdit {
 
     @Override
     protected boolean tryExecute() {
-        switch (visit.context.rules().executeEdit(edit, plannedEdit.chunkId())) {
+        switch (context.rules().executeEdit(edit, plannedEdit.chunkId())) {
             case ExecutionResult.Applied applied
             when applied.isIdle() -> {
                 getMetrics().idle().increment();
                 // Another edit has changed the motion, and its worker may fail before the new crossing.
                 retryCrossing();
             }
-            case ExecutionResult.Applied applied -> commitChanges(applied);
+            case ExecutionResult.Applied applied ->
+                commitChanges(applied, plannedEdit.ruleId(), applied.machineOwnerId());
             case ExecutionResult.Rejected _ -> {
                 if (tryPrepareStop()) {
                     return false;
@@ -80,19 +78,7 @@ final class EntityTask extends PendingEdit implements BatchedEdit {
     }
 
     @Override
-    public boolean isDelayed() {
-        return false;
-    }
-
-    @Override
-    public RuleOutput getOutput() {
-        return output;
-    }
-
-    @Override
-    public void onCommitted(Commit commit) {
-        visit.worker.messages().publishMessages(plannedEdit.chunkId(), commit.position(), output.messages());
-        getMetrics().latency().recordNanos(commit.commitNanos() - startNanos);
+    void onSaved() {
         (isStop ? getMetrics().rejected() : getMetrics().saved()).increment();
     }
 
@@ -108,7 +94,7 @@ final class EntityTask extends PendingEdit implements BatchedEdit {
             return false;
         }
         isStop = true;
-        edit = crossing.prepareStop(visit.worker.engine());
+        edit = crossing.prepareStop(worker.engine());
         return true;
     }
 
@@ -116,20 +102,6 @@ final class EntityTask extends PendingEdit implements BatchedEdit {
         if (plannedEdit instanceof EntityEdit.Crossing) {
             visit.retryCrossing(plannedEdit.entity().id());
         }
-    }
-
-    private void commitChanges(ExecutionResult.Applied applied) {
-        output = applied.output();
-        CommitPipeline pipeline = visit.context.pipeline();
-        pipeline.addEdit(
-                this,
-                applied.changes(),
-                new ResourceDelta.Cause(
-                        0,
-                        pipeline.getNextEditNumber(),
-                        plannedEdit.ruleId(),
-                        applied.changes().size(),
-                        applied.machineOwnerId()));
     }
 
     /** The chunk's next visit does not wait for the commit. */
@@ -140,9 +112,9 @@ final class EntityTask extends PendingEdit implements BatchedEdit {
         }
     }
 
-    private WorkerMetrics.MachineMetrics getMetrics() {
-        return visit.worker
-                .metrics()
+    @Override
+    WorkerMetrics.MachineMetrics getMetrics() {
+        return worker.metrics()
                 .getMachineMetrics(plannedEdit instanceof EntityEdit.Crossing ? CROSSING_LABEL : STEP_LABEL);
     }
 }

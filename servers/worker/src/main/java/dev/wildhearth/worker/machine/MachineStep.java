@@ -7,33 +7,24 @@ import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
-import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.runtime.Metrics;
-import dev.wildhearth.worker.commit.BatchedEdit;
-import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
-import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
-import dev.wildhearth.world.ResourceDelta;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a machine. It first loads the machine's chunk, which holds the configuration that names the rest. */
-final class MachineStep extends PendingEdit implements BatchedEdit {
-    private final WorkerContext worker;
-    private final StepContext context;
+final class MachineStep extends ScheduledStep {
     private final SuspendedMachines suspensions;
     private final ScheduledMachine scheduled;
     private final long tick;
-    private final long dueNanos;
     private PreparedEdit edit;
-    private RuleOutput output = RuleOutput.NONE;
 
     /** The machine from which {@link #edit} was prepared. */
     private @Nullable Machine preparedMachine;
@@ -45,12 +36,10 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
             ScheduledMachine scheduled,
             long tick,
             long dueNanos) {
-        this.worker = worker;
-        this.context = context;
+        super(worker, context, scheduled.entry.chunkId(), dueNanos);
         this.suspensions = suspensions;
         this.scheduled = scheduled;
         this.tick = tick;
-        this.dueNanos = dueNanos;
         edit = worker.engine().prepareEmptyEdit(scheduled.entry.chunkId());
     }
 
@@ -107,19 +96,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     }
 
     @Override
-    public boolean isDelayed() {
-        return false;
-    }
-
-    @Override
-    public RuleOutput getOutput() {
-        return output;
-    }
-
-    @Override
-    public void onCommitted(Commit commit) {
-        worker.messages().publishMessages(scheduled.entry.chunkId(), commit.position(), output.messages());
-        getMetrics().latency().recordNanos(commit.commitNanos() - dueNanos);
+    void onSaved() {
         finishStep(getMetrics().saved());
     }
 
@@ -133,7 +110,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
         switch (result) {
             case ExecutionResult.Applied applied
             when applied.isIdle() -> finishStep(getMetrics().idle());
-            case ExecutionResult.Applied applied -> commitChanges(machine, applied);
+            case ExecutionResult.Applied applied -> commitStep(machine, applied);
             case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
             case ExecutionResult.Deferred() -> {
                 finishStep(getMetrics().skipped());
@@ -152,17 +129,10 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
         return true;
     }
 
-    private void commitChanges(Machine machine, ExecutionResult.Applied applied) {
-        output = applied.output();
-        List<ResourceChange> changes = applied.changes();
+    private void commitStep(Machine machine, ExecutionResult.Applied applied) {
         ResourceChange.applyMutation(
-                changes, getChunk(), new Mutation.RecordMachineStep(scheduled.entry.blockIndex(), tick));
-        CommitPipeline pipeline = context.pipeline();
-        pipeline.addEdit(
-                this,
-                changes,
-                new ResourceDelta.Cause(
-                        0, pipeline.getNextEditNumber(), machine.ruleId(), changes.size(), applied.machineOwnerId()));
+                applied.changes(), getChunk(), new Mutation.RecordMachineStep(scheduled.entry.blockIndex(), tick));
+        commitChanges(applied, machine.ruleId(), applied.machineOwnerId());
     }
 
     private void finishStep(Metrics.Counter outcomeCounter) {
@@ -174,7 +144,8 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
         return (Chunk) requireNonNull(context.rules().findResource(scheduled.entry.chunkId()));
     }
 
-    private WorkerMetrics.MachineMetrics getMetrics() {
+    @Override
+    WorkerMetrics.MachineMetrics getMetrics() {
         return worker.metrics().getMachineMetrics(scheduled.label);
     }
 }
