@@ -59,7 +59,7 @@ machines:
   growth_timers: {count: 200000, region: farmland, topology: one_per_chunk, chunk_count: 1, period_ticks: 1200, synchronized: false, items_created_per_step: 1}
 phases:
   - {name: warmup, duration_s: {full: 90, one_machine: 45}, measured: false}
-  - {name: upgrade, duration_s: {full: 1500, one_machine: 450}}
+  - {name: upgrade, duration_s: {full: 1500, one_machine: 540}}
 faults:
   - {phase: upgrade, type: upgrade}
 pass_criteria:
