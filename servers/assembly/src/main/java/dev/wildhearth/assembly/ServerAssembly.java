@@ -77,13 +77,15 @@ public class ServerAssembly {
     }
 
     /** Creates a worker that can load no other rules. */
-    public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
-        return createWorker(settings, rules, _ -> Optional.empty());
+    public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
+        return createWorker(settings, lock, rules, _ -> Optional.empty());
     }
 
-    public Server createWorker(WorkerSettings settings, RuleRegistry rules, RuleSource ruleSource) {
+    public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules, RuleSource ruleSource) {
         return HealthMonitor.attachTo(
-                context, new Worker(context, settings, world, rules, ruleSource, createWorkerClients()));
+                context,
+                new Worker(
+                        context, settings, lock.revocationTimeout(), world, rules, ruleSource, createWorkerClients()));
     }
 
     public Gateway createGateway(GatewaySettings settings, TokenVerifier tokenVerifier) {

@@ -59,7 +59,7 @@ record ServerFactory(
     private Server createWorker(ServerAssembly assembly) throws IOException {
         RulePreloader.runActions();
         var ruleSource = new JarRuleSource(context, directory, replacement.getBlockingRuleIds(), replacement);
-        return assembly.createWorker(settings.worker(), ruleSource.getInitialRules(), ruleSource);
+        return assembly.createWorker(settings.worker(), settings.lock(), ruleSource.getInitialRules(), ruleSource);
     }
 
     private Server createChunkStore(ServerAssembly assembly) throws IOException {

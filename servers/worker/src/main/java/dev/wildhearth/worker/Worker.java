@@ -68,6 +68,7 @@ public final class Worker implements Server {
     public Worker(
             NodeContext context,
             WorkerSettings settings,
+            Duration revocationTimeout,
             WorldSettings world,
             RuleRegistry rules,
             RuleSource ruleSource,
@@ -80,6 +81,7 @@ public final class Worker implements Server {
                 context.nodeId(),
                 context.loop(),
                 settings,
+                revocationTimeout,
                 world,
                 new Engine(rules, world, settings.limits().quotas()),
                 lockSession,

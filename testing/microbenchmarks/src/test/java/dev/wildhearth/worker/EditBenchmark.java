@@ -106,6 +106,7 @@ public class EditBenchmark extends Microbenchmark {
                 LocalCluster.WORKER_ID,
                 loop,
                 settings,
+                settings.editDeadline(),
                 WorldSettings.DEFAULTS,
                 engine,
                 cluster,

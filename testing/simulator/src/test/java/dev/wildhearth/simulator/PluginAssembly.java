@@ -9,6 +9,7 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.game.WildhearthPlugin;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
@@ -61,7 +62,7 @@ public class PluginAssembly extends ServerAssembly {
     }
 
     @Override
-    public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
-        return super.createWorker(settings, new RuleRegistry(List.of(new WildhearthPlugin(), plugin)));
+    public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
+        return super.createWorker(settings, lock, new RuleRegistry(List.of(new WildhearthPlugin(), plugin)));
     }
 }

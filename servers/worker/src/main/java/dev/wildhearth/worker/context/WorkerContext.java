@@ -9,12 +9,18 @@ import dev.wildhearth.engine.Engine;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
 
-/** What the parts of a worker share, and what outlives a session. */
+/**
+ * What the parts of a worker share, and what outlives a session.
+ *
+ * @param revocationTimeout how long the lock service lets a pin delay the release of a lease
+ */
 public record WorkerContext(
         NodeId nodeId,
         EventLoop loop,
         WorkerSettings settings,
+        Duration revocationTimeout,
         WorldSettings world,
         Engine engine,
         LockSession lockSession,

@@ -8,7 +8,7 @@ import java.time.Duration;
  * The {@code worker} section of the cluster file.
  *
  * @param batchInterval the shortest time between two batches; neither an idle worker nor a delayed edit waits for it
- * @param editDeadline time after which an edit that still waits for leases is recorded as expired
+ * @param editDeadline time after which a player's edit that still waits for leases is recorded as expired
  * @param idleLeaseTimeout time after which an unused lease is released
  * @param maxQueuedRequests player requests beyond this are answered with a retry
  */

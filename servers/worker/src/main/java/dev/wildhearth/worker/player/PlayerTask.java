@@ -81,6 +81,11 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     }
 
     @Override
+    protected final boolean isPlayerRequest() {
+        return true;
+    }
+
+    @Override
     protected void onFirstDispatch() {
         if (!isPrefetchedInBacklog) {
             context.queues().prefetchBacklog(playerId);

@@ -281,8 +281,13 @@ public final class EditScheduler implements SessionLeases.Listener {
         runQueue.addEdit(edit, edit.getResumptionClass());
     }
 
+    /**
+     * Other work than a player's waits for as long as its pins may last. An expiry releases the contended leases, so the next
+     * attempt would repeat their handovers, and none would complete under a shorter deadline than those take.
+     */
     private boolean expireIfOverdue(PendingEdit edit, long nowNanos) {
-        if (nowNanos - edit.waitStartNanos <= worker.settings().editDeadline().toNanos()) {
+        Duration timeout = edit.isPlayerRequest() ? worker.settings().editDeadline() : worker.revocationTimeout();
+        if (nowNanos - edit.waitStartNanos <= timeout.toNanos()) {
             return false;
         }
         edit.waitStartNanos = nowNanos;

@@ -67,6 +67,11 @@ public abstract class PendingEdit {
 
     public abstract ResourceSet getResources();
 
+    /** Returns whether a player waits for the outcome, so that {@code edit_deadline} applies. */
+    protected boolean isPlayerRequest() {
+        return false;
+    }
+
     /** Returns when a player's edit reached this worker, or 0 for other work. */
     protected long getArrivalNanos() {
         return 0;

@@ -268,13 +268,14 @@ public final class SimulatedCluster {
     private Server createWorker(ServerAssembly assembly) {
         IntFunction<GamePlugin> pluginFactory = versionedPlugin;
         if (pluginFactory == null) {
-            return assembly.createWorker(settings.worker(), new RuleRegistry(plugins));
+            return assembly.createWorker(settings.worker(), settings.lock(), new RuleRegistry(plugins));
         }
         IntFunction<RuleRegistry> rulesFactory = versionNumber ->
                 new RuleRegistry(Stream.concat(plugins.stream(), Stream.of(pluginFactory.apply(versionNumber)))
                         .toList());
         return assembly.createWorker(
                 settings.worker(),
+                settings.lock(),
                 rulesFactory.apply(0),
                 version -> Optional.of(rulesFactory.apply(Integer.parseInt(version))));
     }

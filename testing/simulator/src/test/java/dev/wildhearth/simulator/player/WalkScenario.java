@@ -8,6 +8,7 @@ import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.PluginAssembly;
@@ -54,9 +55,10 @@ final class WalkScenario implements AutoCloseable {
                 SimulationSettings.DEFAULTS.withWorkerCount(2),
                 (context, world) -> new ServerAssembly(context, world) {
                     @Override
-                    public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
+                    public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
                         return createWorker(
                                 settings,
+                                lock,
                                 createRules(movementCheck == MovementCheck.ENABLED),
                                 _ -> Optional.of(createRules(true)));
                     }

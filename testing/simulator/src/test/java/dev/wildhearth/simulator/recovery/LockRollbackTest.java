@@ -9,6 +9,7 @@ import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulator.PluginAssembly;
@@ -36,8 +37,9 @@ class LockRollbackTest {
     private final TestCluster cluster = new TestCluster(
             SimulationSettings.DEFAULTS.withWorkerCount(1), (context, world) -> new ServerAssembly(context, world) {
                 @Override
-                public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
-                    return createWorker(settings, createRules("initial"), version -> Optional.of(createRules(version)));
+                public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
+                    return createWorker(
+                            settings, lock, createRules("initial"), version -> Optional.of(createRules(version)));
                 }
             });
     private final PlayerClient player = cluster.logIn(1);

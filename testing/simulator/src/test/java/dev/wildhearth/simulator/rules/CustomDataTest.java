@@ -13,6 +13,7 @@ import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.game.WildhearthPlugin;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -435,10 +436,11 @@ class CustomDataTest {
         }
 
         @Override
-        public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
+        public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
             var rule = new CounterRule(observedCounts::add);
             return super.createWorker(
                     settings,
+                    lock,
                     new RuleRegistry(List.<GamePlugin>of(
                             new WildhearthPlugin(), registry -> registry.addAction(CounterRule.ACTION_ID, rule))));
         }

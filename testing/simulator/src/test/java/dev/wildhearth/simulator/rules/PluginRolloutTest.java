@@ -17,6 +17,7 @@ import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
@@ -60,9 +61,10 @@ class PluginRolloutTest {
     private final TestCluster cluster = new TestCluster(
             SimulationSettings.DEFAULTS.withWorkerCount(3), (context, world) -> new ServerAssembly(context, world) {
                 @Override
-                public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
+                public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
                     return createWorker(
                             settings,
+                            lock,
                             createRules("0"),
                             version -> workersWithoutJars.contains(getContext().nodeId())
                                     ? Optional.empty()

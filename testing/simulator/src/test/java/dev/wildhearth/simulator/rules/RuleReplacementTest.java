@@ -9,6 +9,7 @@ import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.QueryReply;
 import dev.wildhearth.runtime.NodeId;
@@ -41,10 +42,11 @@ class RuleReplacementTest {
     private final TestCluster cluster = new TestCluster(
             SimulationSettings.DEFAULTS.withWorkerCount(2), (context, world) -> new ServerAssembly(context, world) {
                 @Override
-                public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
+                public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
                     NodeId workerId = getContext().nodeId();
                     return createWorker(
                             settings,
+                            lock,
                             createRules(workerId, "0"),
                             version -> Optional.of(createRules(workerId, version)));
                 }

@@ -8,6 +8,7 @@ import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.protocol.QueryReply;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
@@ -129,8 +130,8 @@ class SlowRuleTest {
         }
 
         @Override
-        public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
-            return super.createWorker(settings, new RuleRegistry(List.<GamePlugin>of(registry -> {
+        public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
+            return super.createWorker(settings, lock, new RuleRegistry(List.<GamePlugin>of(registry -> {
                 registry.addAction(RULE_ID, createSlowRule());
                 registry.addQuery(RULE_ID, createSlowRule());
             })));

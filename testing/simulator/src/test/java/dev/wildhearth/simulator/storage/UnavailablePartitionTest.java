@@ -9,6 +9,7 @@ import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulator.PluginAssembly;
 import dev.wildhearth.simulator.TestCluster;
@@ -38,9 +39,10 @@ class UnavailablePartitionTest {
         try (var cluster = new TestCluster(
                 SimulationSettings.DEFAULTS.withWorkerCount(1), (context, world) -> new ServerAssembly(context, world) {
                     @Override
-                    public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
+                    public Server createWorker(WorkerSettings settings, LockSettings lock, RuleRegistry rules) {
                         return super.createWorker(
                                 settings,
+                                lock,
                                 new RuleRegistry(List.<GamePlugin>of(UnavailablePartitionTest::registerRules)));
                     }
 

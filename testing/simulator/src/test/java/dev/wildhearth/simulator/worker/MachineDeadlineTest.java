@@ -9,7 +9,6 @@ import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.worker.context.WorkerSettings;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +26,6 @@ class MachineDeadlineTest {
     }
 
     @Test
-    @KnownBug(id = "hang-36", failure = "executed steps")
     void machinesStepIfHandoverExceedsEditDeadline() {
         assertMachinesStep(Duration.ofMillis(300));
     }
