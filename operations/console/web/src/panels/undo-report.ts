@@ -5,6 +5,7 @@ const CHANGE_LABELS = {
   containerCount: "containers",
   machineCount: "machines",
   dataCount: "data entries",
+  entityCount: "entities",
   movedItemCount: "returned items",
   recreatedItemCount: "recreated items",
   removedItemCount: "removed items",
@@ -20,8 +21,8 @@ export interface UndoReport {
   revertedEditCount: number;
   previouslyRevertedEditCount: number;
   skippedEditCount: number;
-  changes: Record<string, number>;
-  recoveries: LocatedItems[];
+  newChanges: Record<string, number>;
+  newRecoveries: LocatedItems[];
   purchases: LocatedItems[];
   conflicts: (LocatedItems & { kind: string })[];
   stoppedMachines: string[];
@@ -32,12 +33,13 @@ export interface UndoReport {
 /** Returns the whole report, with one line for each fact. */
 export function describeReport(report: UndoReport): string {
   const earlierCount = report.previouslyRevertedEditCount;
-  const changes = Object.entries(CHANGE_LABELS).map(([name, label]) => `${report.changes[name] ?? 0} ${label}`);
+  const changes = Object.entries(CHANGE_LABELS).map(([name, label]) => `${report.newChanges[name] ?? 0} ${label}`);
   return [
     `${report.revertedEditCount - earlierCount} edits, with ${report.skippedEditCount} skipped.`,
-    `${earlierCount > 0 ? `Together with ${earlierCount} edits that earlier undos reverted` : "Changes"}: ${changes.join(", ")}.`,
+    `Changes: ${changes.join(", ")}.`,
+    ...(earlierCount > 0 ? [`Not counted: ${earlierCount} edits that earlier undos reverted.`] : []),
     ...(report.trimmedUntil ? [`The audit trail is incomplete until ${report.trimmedUntil}.`] : []),
-    ...report.recoveries.map((items) => `Taken from a later holder: ${describeItems(items)}`),
+    ...report.newRecoveries.map((items) => `Taken from a later holder: ${describeItems(items)}`),
     ...report.purchases.map((items) => `Not taken from a buyer: ${describeItems(items)}`),
     ...report.conflicts.map((conflict) => `Not reverted (${conflict.kind}): ${describeItems(conflict)}`),
     ...report.stoppedMachines.map((location) => `Stopped machine: ${location}`),

@@ -321,7 +321,7 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     assert.equal(await tab.inputValue("#player-id"), "4000000000000000007");
     await tab.unroute("**/api/undo*");
     await tab.click("#undo");
-    await waitForText(tab, "#player-result", /Reverted 1 edits.*Together with 1 edits/s);
+    await waitForText(tab, "#player-result", /Reverted 1 edits.*Not counted: 1 edits/s);
     await tab.close();
   });
 

@@ -3,6 +3,7 @@ package dev.wildhearth.undo;
 import dev.wildhearth.world.undo.ChangeCounts;
 import dev.wildhearth.world.undo.Claim;
 import dev.wildhearth.world.undo.Conflict;
+import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Holding;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.Reversal;
@@ -13,20 +14,24 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an undo has done, or would do. It includes what earlier commands did to the selected edits.
+ * What an undo has done, or would do. Except in the {@code new} components, it includes what earlier commands did to the
+ * selected edits.
  *
  * @param revertedEditCount the edits that are reverted, in whole or in part
  * @param previouslyRevertedEditCount those of them that an earlier command reverted
  * @param cancelledEditCount those of them that needed no reversal: they changed nothing, or their items were taken back
  *     for an older edit
  * @param skippedEditCount the edits of which nothing is reverted; a later command attempts them again
+ * @param newChanges the part of {@code changes} that this command makes
  * @param debitedPlayerIds the players from whose inventories or containers this command takes items, except the selected
  *     players
  * @param recoveries the items that were taken from holders to which others had moved them
+ * @param newRecoveries those of them that this command takes
  * @param purchases the missing items that this command did not take, by the holder that paid for them
  * @param conflicts what was not reverted, by kind and location
  * @param stoppedMachines the locations of the machines that stay stopped until a rule sets them again
@@ -40,8 +45,10 @@ public record UndoReport(
         long cancelledEditCount,
         long skippedEditCount,
         ChangeCounts changes,
+        ChangeCounts newChanges,
         List<Long> debitedPlayerIds,
         List<Recovery> recoveries,
+        List<Recovery> newRecoveries,
         List<Recovery> purchases,
         List<ConflictTotal> conflicts,
         List<String> stoppedMachines,
@@ -56,6 +63,7 @@ public record UndoReport(
     static UndoReport summarizeReversals(
             boolean isPreview,
             Collection<Reversal> reversals,
+            Set<EditId> previouslyRevertedIds,
             long previouslyRevertedEditCount,
             long cancelledEditCount,
             List<Long> debitedPlayerIds,
@@ -81,17 +89,20 @@ public record UndoReport(
                 count)));
         conflicts.sort(Comparator.comparingLong(ConflictTotal::itemCount).reversed());
         long revertedEditCount = reversals.stream().filter(Reversal::isApplied).count();
+        List<Reversal> newReversals = reversals.stream()
+                .filter(reversal -> !previouslyRevertedIds.contains(reversal.editId()))
+                .toList();
         return new UndoReport(
                 isPreview,
                 revertedEditCount + cancelledEditCount,
                 previouslyRevertedEditCount,
                 cancelledEditCount,
                 reversals.size() - revertedEditCount,
-                reversals.stream().map(Reversal::changes).reduce(ChangeCounts.ZERO, ChangeCounts::add),
+                sumChanges(reversals),
+                sumChanges(newReversals),
                 debitedPlayerIds,
-                sumClaims(reversals.stream()
-                        .flatMap(reversal -> reversal.usedClaims().stream())
-                        .filter(claim -> !claim.source().equals(claim.holding()))),
+                sumRecoveries(reversals),
+                sumRecoveries(newReversals),
                 sumClaims(purchases.stream()),
                 conflicts,
                 stoppedMachines.stream().map(Location::toString).toList(),
@@ -99,6 +110,16 @@ public record UndoReport(
                 trimmedUntilMillis
                         .map(millis -> Instant.ofEpochMilli(millis).toString())
                         .orElse(null));
+    }
+
+    private static ChangeCounts sumChanges(Collection<Reversal> reversals) {
+        return reversals.stream().map(Reversal::changes).reduce(ChangeCounts.ZERO, ChangeCounts::add);
+    }
+
+    private static List<Recovery> sumRecoveries(Collection<Reversal> reversals) {
+        return sumClaims(reversals.stream()
+                .flatMap(reversal -> reversal.usedClaims().stream())
+                .filter(claim -> !claim.source().equals(claim.holding())));
     }
 
     private static List<Recovery> sumClaims(Stream<Claim> claims) {

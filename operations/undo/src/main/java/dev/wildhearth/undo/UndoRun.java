@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,9 @@ final class UndoRun {
 
     /** See {@link ItemTracer.Plan}. Each edit has those of its last attempt. */
     private final Map<EditId, List<Claim>> purchases = new HashMap<>();
+
+    /** The selected edits whose result in {@link #reversals} is an earlier command's. */
+    private final Set<EditId> previouslyRevertedIds = new HashSet<>();
 
     private History history;
     private Optional<Long> trimmedUntilMillis = Optional.empty();
@@ -141,6 +145,7 @@ final class UndoRun {
                         .map(reversals::get)
                         .filter(Objects::nonNull)
                         .toList(),
+                previouslyRevertedIds,
                 previouslyRevertedEditCount,
                 cancelledEditCount,
                 steps.getDebitedPlayerIds().stream()
@@ -210,6 +215,7 @@ final class UndoRun {
         Optional<Reversal> previous = journal.findReversal(edit.id());
         if (previous.isPresent()) {
             reversals.put(edit.id(), previous.get());
+            previouslyRevertedIds.add(edit.id());
             previouslyRevertedEditCount++;
             return;
         }

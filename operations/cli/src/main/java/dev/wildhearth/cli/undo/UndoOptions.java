@@ -141,7 +141,7 @@ final class UndoOptions {
     }
 
     private static void printReport(UndoReport report, PrintWriter output) {
-        ChangeCounts changes = report.changes();
+        ChangeCounts changes = report.newChanges();
         output.printf(
                 "Edits: reverted=%d (by earlier commands: %d) skipped=%d%n",
                 report.revertedEditCount(), report.previouslyRevertedEditCount(), report.skippedEditCount());
@@ -155,10 +155,13 @@ final class UndoOptions {
         output.printf(
                 "Items: moved_back=%d recreated=%d removed=%d%n",
                 changes.movedItemCount(), changes.recreatedItemCount(), changes.removedItemCount());
+        if (!changes.equals(report.changes())) {
+            output.println("These changes exclude those of earlier commands. --json has the totals too.");
+        }
         if (!report.debitedPlayerIds().isEmpty()) {
             output.println("Other players who lose items: " + report.debitedPlayerIds());
         }
-        printSection("Taken from later holders", report.recoveries(), output, UndoOptions::describeRecovery);
+        printSection("Taken from later holders", report.newRecoveries(), output, UndoOptions::describeRecovery);
         printSection(
                 "Not taken from buyers, who paid for them", report.purchases(), output, UndoOptions::describeRecovery);
         printSection(

@@ -16,6 +16,7 @@ import dev.wildhearth.simulator.undo.RandomEconomy.State;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.ChangeCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -133,7 +134,9 @@ class UndoPropertyTest {
                 .usingRecursiveComparison()
                 .ignoringFields("isPreview")
                 .isEqualTo(preview);
-        world.operator.revertEdits(selection);
+        UndoReport repetition = world.operator.revertEdits(selection);
+        assertThat(repetition.newChanges()).isEqualTo(ChangeCounts.ZERO);
+        assertThat(repetition.newRecoveries()).isEmpty();
         assertThat(economy.readState()).as("state after a repetition").isEqualTo(state);
         return report;
     }

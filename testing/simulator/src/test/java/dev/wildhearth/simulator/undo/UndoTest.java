@@ -19,7 +19,6 @@ import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
@@ -118,7 +117,7 @@ class UndoTest {
 
         assertThat(readContents()).isEqualTo(expectedContents);
         assertThat(preview.conflicts()).isNotEmpty();
-        assertThat(preview.recoveries()).isNotEmpty();
+        assertThat(preview.recoveries()).isNotEmpty().isEqualTo(preview.newRecoveries());
         assertThat(operator.revertEdits(GRIEFING))
                 .usingRecursiveComparison()
                 .ignoringFields("isPreview")
@@ -246,15 +245,16 @@ class UndoTest {
     }
 
     @Test
-    @KnownBug(id = "console-2", failure = "changes of the second preview")
     void previewCountsNoChangesOfEarlierUndo() {
         cluster.saveEdit(griefer, withdrawStone(TOWN_CHEST, 32));
         var expectedChanges = operator.revertEdits(GRIEFING).changes();
         cluster.saveEdit(griefer, withdrawStone(TOWN_CHEST, 32));
 
-        assertThat(operator.previewEdits(GRIEFING).changes())
-                .as("changes of the second preview")
-                .isEqualTo(expectedChanges);
+        UndoReport preview = operator.previewEdits(GRIEFING);
+
+        assertThat(preview.newChanges()).as("changes of the second preview").isEqualTo(expectedChanges);
+        assertThat(preview.changes()).isEqualTo(expectedChanges.add(expectedChanges));
+        assertThat(operator.revertEdits(GRIEFING).newChanges()).isEqualTo(expectedChanges);
     }
 
     @Test
