@@ -63,11 +63,37 @@ Both checks judged the same frames of about a fifth of the scenario, with two ga
 
 In 1,285 of the 1,489, a pending edit's origin was at least 5 chunks from the entity, which is beyond the view. No frame had an entity twice.
 
-The other 79 come from 11 frames, and are unexplained (view-1). Six of those frames, with 71 errors, also made 27 to 51 chunks stale, as a move of the view by
-three or more chunks would. The check still forgets the origins of dropped and rejected edits, which may be the cause. The run at full size was not repeated.
+The other 79 came from 11 frames, of which six also made 27 to 51 chunks stale, as a move of the view by three or more chunks does (view-1).
+
+### view-1: the moves to dropped edits
+
+A second model, which had written neither the gateway nor the check, reviewed both. For these runs the gateway added to each frame its own position of the viewer,
+and for each removal the chunk at which the entity's departures ended. Both had two gateways, at a load average of 100 to 260.
+
+| Run | Failed edits | Frames with entities | Errors | The gateway's position | The entity |
+|---|---|---|---|---|---|
+| A fifth of the scenario on 4 cores, 400 in town at 0.6 chunks/s | 88% | 560,000 | 3 | The origin of a dropped edit | Last shown 4 chunks from it. The end of its departures was not yet logged. |
+| 400 in a town of 9 x 8 chunks at 1.2 chunks/s, on 2 cores | 75% | 120,000 | 59, in 4 frames with 33 to 49 stale chunks | The same | 5 chunks from it |
+
+**Cause.** The SDK sends the move to a queued edit's origin before it has the credit to send the edit. If it then drops the edit, the check forgot that origin, although the
+gateway had the viewer there: in all 62 cases it was the last move sent. The gateway was right. The 79 were logged without its position, so they cannot be traced; they have the same pattern.
+
+**Fix.** Three versions had inferred the moves from the edits. `GatewayPositions` reads them from the frames that the bot sends: the gateway is at the move before the last answered
+edit, or at a later one. In all 820,000 frames of these runs and the next, the gateway's position was one of those. The new check counted no error in the two runs.
+
+**Strictness.** It no longer needs the bot or its queued edits to be near, since the gateway knows neither. The second run was repeated with a broken gateway, which removed
+every sixteenth entity for one frame at its crossings:
+
+| Counted by | Errors |
+|---|---|
+| Both checks | 3,646 |
+| Only the new one | 1,229 |
+| Only the old one | 4, each an entity that had crossed from 4 to 5 chunks from a dropped edit's origin |
+
+The run at full size was not repeated.
 
 ## Open
 
 - With 2,320 players on one gateway, entities took 38% of its event loop. A gateway also receives every container and machine delta of the chunks
   within 4 of a viewer, and fetches their terrain a second time. A subscription to blocks and entities alone would remove both.
-- `entity_view_error_count` does not see an entity that a reconnection drops and shows again.
+- `entity_view_error_count` does not see an entity that a reconnection drops and shows again, or one that never returns.

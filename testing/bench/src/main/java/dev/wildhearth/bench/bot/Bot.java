@@ -104,9 +104,11 @@ final class Bot implements ClientListener {
         entityMonitor = driverListeners.stream()
                 .filter(EntityView.class::isInstance)
                 .findFirst()
-                .map(view ->
-                        new EntityMonitor((EntityView) view, () -> getClient().getPosition()));
-        entityMonitor.ifPresent(listeners::add);
+                .map(view -> new EntityMonitor((EntityView) view));
+        entityMonitor.ifPresent(monitor -> {
+            listeners.add(monitor);
+            transport.setSendListener(monitor::recordSentFrame);
+        });
         listeners.addAll(driverListeners);
         // The client id must differ between runs on one cluster, so its source is not seeded.
         client = new WildhearthClient(

@@ -12,6 +12,7 @@ import dev.wildhearth.runtime.Connection;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class BotTransport implements Transport {
 
     private @Nullable Link currentLink;
     private boolean isMisbehaving;
+    private Consumer<ClientFrame> sendListener = _ -> {};
 
     BotTransport(
             Transport sockets,
@@ -59,6 +61,11 @@ final class BotTransport implements Transport {
 
     boolean isSlowReader() {
         return isSlowReader;
+    }
+
+    /** {@code listener} gets each frame of the SDK before it is sent. */
+    void setSendListener(Consumer<ClientFrame> listener) {
+        sendListener = listener;
     }
 
     /** Enables every option except the round trip and the downlink rate, which always apply. */
@@ -141,6 +148,7 @@ final class BotTransport implements Transport {
             if (frame.hasHello() && !frame.getHello().getIsStandby()) {
                 currentLink = this;
             }
+            sendListener.accept(frame);
             runAfterDelay(() -> socket.send(frame));
             for (Edit edit : frame.getEditsList()) {
                 if (drawEvent(options.duplicateSendProbability())) {

@@ -3,33 +3,35 @@ package dev.wildhearth.bench.bot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.bench.result.Sample;
-import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
-import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.EntityView;
 import dev.wildhearth.client.ReceivedFrame;
+import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.EntityMotion;
 import dev.wildhearth.protocol.EntityUpdate;
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
-import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The viewer is in chunk 0, 0. */
 class EntityMonitorTest {
     private static final Position NEAR_POSITION = Actions.createPosition(8, 0, 8);
     private static final Position DISTANT_POSITION = Actions.createPosition(100, 0, 8);
-    private static final Action ACTION = Actions.breakBlock(NEAR_POSITION);
 
-    private Position viewerPosition = NEAR_POSITION;
     private final EntityView view = new EntityView();
-    private final EntityMonitor monitor = new EntityMonitor(view, () -> Optional.of(viewerPosition));
+    private final EntityMonitor monitor = new EntityMonitor(view);
+
+    @BeforeEach
+    void logIn() {
+        connectAt(NEAR_POSITION);
+    }
 
     @Test
     void countsTheBytesOfACrossingAndNoError() {
@@ -56,67 +58,92 @@ class EntityMonitorTest {
     }
 
     @Test
-    void countsNoReturnWhileTheGatewayMayHaveTheViewerElsewhere() {
-        monitor.onEditSent(Edit.newBuilder()
-                .setSequenceNumber(1)
-                .setOrigin(Actions.createPosition(100, 0, 8))
-                .build());
-        monitor.onEditResolved(new EditResult(EditResult.Status.SAVED, 1, "", 0));
-
-        receiveFrame(createUpdate(1));
-        receiveFrame(EntityUpdates.newBuilder().addRemovedEntityIds(7));
-        receiveFrame(createUpdate(1));
-
-        assertThat(monitor.takeCounts().errorCount()).isZero();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void countsAReturnOnlyAfterTheEditWithADistantOriginIsResolved(boolean isReconnected) {
-        submitEdit(DISTANT_POSITION);
+    void countsNoReturnWhileTheGatewayHasTheViewerElsewhere() {
         sendEdit(1, DISTANT_POSITION);
-        if (isReconnected) {
-            monitor.onFrameReceived(ReceivedFrame.of(ServerFrame.newBuilder()
-                    .setWelcome(Welcome.newBuilder().setPosition(NEAR_POSITION))
-                    .build()));
-        }
-        assertThat(countErrorsOfReturn()).isZero();
+        receiveReply(1);
 
-        EditResult.Status status = isReconnected ? EditResult.Status.SAVED : EditResult.Status.REJECTED;
-        monitor.onEditResolved(new EditResult(status, 1, "", 0));
-        assertThat(countErrorsOfReturn()).isOne();
+        assertThat(countErrorsOfReturn()).isZero();
     }
 
+    /** The SDK moves to the origin of a queued edit before it has the credit to send it, and may then drop that edit. */
     @Test
-    void countsAReturnOnlyAfterTheQueuedEditWithADistantOriginIsDropped() {
-        submitEdit(DISTANT_POSITION);
-        assertThat(countErrorsOfReturn()).isZero();
-
-        monitor.onEditDropped(ACTION);
-        assertThat(countErrorsOfReturn()).isOne();
-    }
-
-    @Test
-    void countsAReturnWhileAllPendingEditsHaveNearOrigins() {
-        submitEdit(NEAR_POSITION);
-        submitEdit(NEAR_POSITION);
+    void countsAReturnOnlyOnceAnEditAfterTheDistantMoveIsAnswered() {
         sendEdit(1, NEAR_POSITION);
+        monitor.recordSentFrame(
+                ClientFrame.newBuilder().setMove(DISTANT_POSITION).build());
+        sendEdit(2, NEAR_POSITION);
+        receiveReply(1);
+        assertThat(countErrorsOfReturn()).isZero();
+
+        receiveReply(2);
+        assertThat(countErrorsOfReturn()).isOne();
+    }
+
+    @Test
+    void takesNoReplyToAResentEditAsProofOfALaterMove() {
+        sendEdit(1, DISTANT_POSITION);
+        sendEdit(1, NEAR_POSITION);
+        receiveReply(1);
+
+        assertThat(countErrorsOfReturn()).isZero();
+    }
+
+    @Test
+    void countsAReturnWhileAllUnansweredMovesAreNear() {
+        sendEdit(1, NEAR_POSITION);
+        sendEdit(2, NEAR_POSITION);
 
         assertThat(countErrorsOfReturn()).isOne();
     }
 
-    /** Moves the viewer to {@code origin} for the submission, and then back. */
-    private void submitEdit(Position origin) {
-        viewerPosition = origin;
-        monitor.onEditSubmitted(ACTION);
-        viewerPosition = NEAR_POSITION;
+    @Test
+    void forgetsTheMovesOfAnEarlierConnection() {
+        sendEdit(1, DISTANT_POSITION);
+        connectAt(NEAR_POSITION);
+        assertThat(countErrorsOfReturn()).isOne();
+
+        connectAt(DISTANT_POSITION);
+        sendEdit(1, NEAR_POSITION);
+        assertThat(countErrorsOfReturn()).isZero();
+        receiveReply(1);
+        assertThat(countErrorsOfReturn()).isOne();
+    }
+
+    @Test
+    void replacesAllMovesByACorrection() {
+        sendEdit(1, DISTANT_POSITION);
+        receiveFields(ServerFrame.newBuilder().setCorrectedPosition(NEAR_POSITION));
+        assertThat(countErrorsOfReturn()).isOne();
+
+        receiveFields(ServerFrame.newBuilder().setCorrectedPosition(DISTANT_POSITION));
+        assertThat(countErrorsOfReturn()).isZero();
+    }
+
+    @Test
+    void keepsTheMovesThatAnswerTheCorrectionOfAWelcome() {
+        connectAt(NEAR_POSITION);
+        sendEdit(1, DISTANT_POSITION);
+        receiveFields(ServerFrame.newBuilder()
+                .setWelcome(Welcome.newBuilder().setPosition(NEAR_POSITION))
+                .setCorrectedPosition(NEAR_POSITION));
+
+        assertThat(countErrorsOfReturn()).isZero();
+    }
+
+    private void connectAt(Position position) {
+        monitor.onConnected(Welcome.newBuilder().setPosition(position).build(), 0);
     }
 
     private void sendEdit(long sequenceNumber, Position origin) {
-        monitor.onEditSent(Edit.newBuilder()
-                .setSequenceNumber(sequenceNumber)
-                .setOrigin(origin)
+        monitor.recordSentFrame(ClientFrame.newBuilder()
+                .setMove(origin)
+                .addEdits(Edit.newBuilder().setSequenceNumber(sequenceNumber))
                 .build());
+    }
+
+    private void receiveReply(long sequenceNumber) {
+        receiveFields(
+                ServerFrame.newBuilder().addEditReplies(EditReply.newBuilder().setSequenceNumber(sequenceNumber)));
     }
 
     /** Shows an entity in chunk 1, 0, removes it, and shows it again. */
@@ -137,8 +164,11 @@ class EntityMonitorTest {
 
     /** Returns the frame's size. */
     private int receiveFrame(EntityUpdates.Builder message) {
-        ReceivedFrame frame = ReceivedFrame.of(
-                ServerFrame.newBuilder().setEntityUpdates(message).build());
+        return receiveFields(ServerFrame.newBuilder().setEntityUpdates(message));
+    }
+
+    private int receiveFields(ServerFrame.Builder fields) {
+        ReceivedFrame frame = ReceivedFrame.of(fields.build());
         monitor.onFrameReceived(frame);
         view.onFrameReceived(frame);
         return frame.getSizeBytes();
