@@ -17,6 +17,9 @@ public final class Backup {
     /** It sorts last in the checksum list, so verifying it also detects a truncated list. */
     static final String CONFIG_FILE_NAME = "source-cluster.yaml";
 
+    /** Has the absolute path of the directory that lists later erasures. Releases before 0.5.0 wrote none. */
+    static final String SOURCE_FILE_NAME = "erasure-source.txt";
+
     static final String PLUGIN_PREFIX = "plugins/";
 
     private static final int FIRST_SIGNED_FORMAT_VERSION = 3;
@@ -104,6 +107,13 @@ public final class Backup {
             checksums.verifyDigest(CONFIG_FILE_NAME, FileDigests.computeSha256(copy));
             return ClusterConfig.load(copy);
         }
+    }
+
+    /** Returns the cluster directory from which the backup was taken. */
+    Optional<Path> findSourceDirectory() throws IOException {
+        return checksums.digestsByFileName().containsKey(SOURCE_FILE_NAME)
+                ? Optional.of(Path.of(Files.readString(checksums.verifyFile(SOURCE_FILE_NAME))))
+                : Optional.empty();
     }
 
     Optional<Path> verifyTerrainJar() throws IOException {

@@ -192,6 +192,9 @@ public record BackupWriter(
                 DurableFiles.copyFile(file.getValue(), original);
                 digests.put(file.getKey(), FileDigests.computeSha256(original));
             }
+            Path sourceFile = originals.path().resolve(Backup.SOURCE_FILE_NAME);
+            DurableFiles.replaceFile(sourceFile, source.root().toString());
+            digests.put(Backup.SOURCE_FILE_NAME, FileDigests.computeSha256(sourceFile));
             DurableFiles.deleteRecursively(directory.resolve(Backup.PLUGIN_PREFIX));
             digests.keySet()
                     .forEach(name -> DurableFiles.copyFile(originals.path().resolve(name), directory.resolve(name)));

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A running world, as a continuous backup reads it. All methods may block, and any thread may call them. */
 public interface ChangeSource {
@@ -29,6 +30,8 @@ public interface ChangeSource {
     int getClusterVersion();
 
     HostTime readHostTime();
+
+    Set<Long> readErasedPlayerIds();
 
     /**
      * Returns the current plug-ins if {@code head} does not name them and they differ from {@code known}: jars that were

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Takes backups of a running cluster. */
 public final class ClusterSource implements ChangeSource {
@@ -83,6 +84,11 @@ public final class ClusterSource implements ChangeSource {
     @Override
     public HostTime readHostTime() {
         return HostTime.readClocks();
+    }
+
+    @Override
+    public Set<Long> readErasedPlayerIds() {
+        return session.readErasedPlayers().playerIds();
     }
 
     @Override

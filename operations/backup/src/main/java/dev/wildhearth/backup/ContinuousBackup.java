@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.UnconfirmedRecordsException;
 import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.ErasureList;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.IOException;
@@ -125,6 +126,10 @@ public final class ContinuousBackup implements AutoCloseable {
             gapFilling = executor.submit(() -> fillGaps(fullBackups));
         }
         collectFullBackupResult();
+        // A restore to an earlier moment, or of an earlier timeline, needs these too.
+        Set<Long> erasedIds = source.readErasedPlayerIds();
+        ErasureList.updateList(
+                timelines.directory(), source.getWorld().instanceId(), list -> list.withConfirmedIds(erasedIds));
         return new Update(head, hostTime);
     }
 

@@ -120,6 +120,7 @@ public final class RestorePoint {
         for (String version : listPluginVersions()) {
             var _ = getPluginArchive().verifyJars(version);
         }
+        var _ = base.findSourceDirectory();
         var _ = base.verifyTerrainJar();
         int partitionCount = base.getManifest().world().partitionCount();
         Runnable onVerified = progress.startPhase(ProgressListener.Phase.VERIFYING, partitionCount);

@@ -1,6 +1,7 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.launcher.ClusterInitializer;
+import dev.wildhearth.launcher.ErasureList;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.launcher.plugin.InitialDeployment;
 import dev.wildhearth.launcher.plugin.RestoredPlugins;
@@ -9,6 +10,7 @@ import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDigests;
 import dev.wildhearth.runtime.disk.ProcessLock;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,11 +22,23 @@ import java.util.List;
  * renames, so no node can start on a partial world.
  *
  * @param loadsStores if false, each store waits for a {@link StoreLoader} on its own host
+ * @param erasures become the pending erasures of the new directory
  */
-public record Restorer(RestorePoint point, BackupTrust trust, boolean loadsStores, ProgressListener progress) {
+public record Restorer(
+        RestorePoint point, BackupTrust trust, boolean loadsStores, ErasureList erasures, ProgressListener progress) {
     private static final String REQUEST_FILE_NAME = "request";
     private static final String LOCK_FILE_NAME = "restore.lock";
     private static final String RESULT_FILE_NAME = "result";
+
+    /** Creates a restorer for a world without later erasures. */
+    Restorer(RestorePoint point, BackupTrust trust, boolean loadsStores, ProgressListener progress) {
+        this(
+                point,
+                trust,
+                loadsStores,
+                ErasureList.createEmpty(point.getBase().getManifest().world().instanceId()),
+                progress);
+    }
 
     /** Returns the settings of the restored world. {@code config} lists the new cluster's hosts and settings. */
     public WorldSettings restoreCluster(ClusterDirectory target, ClusterConfig config) throws IOException {
@@ -43,6 +57,10 @@ public record Restorer(RestorePoint point, BackupTrust trust, boolean loadsStore
                     if (loadsStores) {
                         var _ = new StoreLoader(point, staged).loadStores(progress);
                     }
+                    ErasureList.createEmpty(WorldSection.readSettings(staged, staged.loadConfig())
+                                    .instanceId())
+                            .withRequestsOf(erasures)
+                            .writeTo(staged.root());
                     DurableFiles.replaceFile(stagingDirectory.resolve(RESULT_FILE_NAME), describeResult(staged));
                     DurableFiles.renameDirectory(staged.root(), target.root());
                 }
@@ -105,8 +123,11 @@ public record Restorer(RestorePoint point, BackupTrust trust, boolean loadsStore
             throws IOException {
         Path stagedRoot = stagingDirectory.resolve("cluster");
         Path requestFile = stagingDirectory.resolve(REQUEST_FILE_NAME);
+        int clusterVersion = Math.max(
+                point.requireClusterVersion(), erasures.listAllIds().isEmpty() ? 0 : ErasedPlayers.CLUSTER_VERSION);
         // By default, each attempt selects other ports.
-        String request = point.describeContents() + " plugin_version=" + point.findPluginVersion() + " code_digests="
+        String request = point.describeContents() + " cluster_version=" + clusterVersion + " plugin_version="
+                + point.findPluginVersion() + " code_digests="
                 + code.stream().map(RestorePoint.CodeFile::digest).toList() + "\n"
                 + config.withBasePort(1).toYaml();
         if (Files.exists(stagedRoot)
@@ -119,8 +140,7 @@ public record Restorer(RestorePoint point, BackupTrust trust, boolean loadsStore
         }
         DurableFiles.deleteAtomically(requestFile);
         DurableFiles.deleteRecursively(stagedRoot);
-        ClusterDirectory staged =
-                ClusterInitializer.initializeCluster(stagedRoot, config, point.requireClusterVersion());
+        ClusterDirectory staged = ClusterInitializer.initializeCluster(stagedRoot, config, clusterVersion);
         for (RestorePoint.CodeFile file : code) {
             Path copy = stagedRoot.resolve(file.name());
             DurableFiles.copyFile(file.source(), copy);

@@ -68,7 +68,7 @@ class BackupTest {
         try (Stream<Path> paths = Files.walk(backupDirectory)) {
             files = paths.filter(Files::isRegularFile).toList();
         }
-        assertThat(files).hasSize(9);
+        assertThat(files).hasSize(10);
         for (Path file : files) {
             byte[] original = Files.readAllBytes(file);
             byte[] modified = original.clone();

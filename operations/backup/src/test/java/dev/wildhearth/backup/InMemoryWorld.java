@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -48,6 +49,7 @@ import java.util.stream.Stream;
 
 /** A world whose batch at each position gives two players that many items, and takes one interval of true time. */
 final class InMemoryWorld implements ChangeSource {
+
     static final WorldSettings WORLD = new WorldSettings(7, 1, 64, 4, 0, 99);
     private static final long FIRST_INCARNATION = QualifiedPosition.LOST_INCARNATION + 1;
 
@@ -247,6 +249,11 @@ final class InMemoryWorld implements ChangeSource {
                             position - 1, millis, offsetMillis, offsetMillis != 0 && !startsWithLogClockOffset);
                 })
                 .toList();
+    }
+
+    @Override
+    public Set<Long> readErasedPlayerIds() {
+        return Set.of();
     }
 
     @Override

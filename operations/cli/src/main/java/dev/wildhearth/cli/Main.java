@@ -10,6 +10,7 @@ import dev.wildhearth.cli.inspect.InspectCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
+import dev.wildhearth.cli.player.PlayerCommand;
 import dev.wildhearth.cli.plugin.PluginsCommand;
 import dev.wildhearth.cli.undo.UndoCommand;
 import dev.wildhearth.cli.world.WorldCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Command;
             KickCommand.class,
             BanCommand.class,
             UnbanCommand.class,
+            PlayerCommand.class,
             KeysCommand.class,
             TokenCommand.class,
         })

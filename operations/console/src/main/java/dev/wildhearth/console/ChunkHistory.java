@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.ArrayDeque;
@@ -35,13 +36,14 @@ record ChunkHistory(StoreAdminClient stores) {
     private static final int MAX_BLOCK_TYPE_COUNT = 3;
 
     /** Returns the newest entries first. Unless {@code endVersion} is 0, all have a lower version of the chunk. */
-    CompletableFuture<Page> fetchPage(ChunkRectangle chunk, long endVersion) {
+    CompletableFuture<Page> fetchPage(ChunkRectangle chunk, long endVersion, ErasedPlayers erasedPlayers) {
         var entries = new ArrayDeque<Entry>();
         return stores.scanAuditTrail(AuditQuery.ALL.withRectangle(chunk), new AuditScan.Listener() {
                     @Override
                     public void onRecord(int partition, AuditRecord record) {
                         record.decodeDeltas().stream()
                                 .filter(delta -> endVersion == 0 || delta.version() < endVersion)
+                                .filter(delta -> !erasedPlayers.hidesDelta(delta))
                                 .forEach(delta -> entries.addFirst(createEntry(record.wallClockMillis(), delta)));
                         while (entries.size() > MAX_ENTRY_COUNT + 1) {
                             entries.removeLast();

@@ -106,7 +106,8 @@ public final class ClusterBackend implements Backend, Closeable {
                                             1),
                                     query.getText("endVersion").isEmpty()
                                             ? 0
-                                            : query.getLong("endVersion", 0, Long.MAX_VALUE))
+                                            : query.getLong("endVersion", 0, Long.MAX_VALUE),
+                                    observer.moderation.readErasedPlayers())
                             .get(HISTORY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
                 case "POST /api/ban" -> Content.ofJson(observer.moderation.banPlayer(query));
                 case "POST /api/kick" ->

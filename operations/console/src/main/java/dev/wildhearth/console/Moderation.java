@@ -12,6 +12,7 @@ import dev.wildhearth.undo.UndoClients;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.Ban;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
@@ -68,8 +69,12 @@ final class Moderation {
         return summarizePlayer(records.getFirst(), worldMillisSource);
     }
 
+    ErasedPlayers readErasedPlayers() {
+        return getClients().readErasedPlayers();
+    }
+
     static PlayerSummary summarizePlayer(PlayerRecord player, LongSupplier worldMillisSource) {
-        Optional<Ban> ban = Ban.readFrom(player).flatMap(stored -> {
+        Optional<Ban> ban = (player.isErased() ? Optional.of(Ban.ERASED) : Ban.readFrom(player)).flatMap(stored -> {
             long worldMillis = stored.hasDuration() ? worldMillisSource.getAsLong() : 0;
             return stored.isActiveAt(worldMillis)
                     ? Optional.of(stored.withExpectedEnd(System.currentTimeMillis(), worldMillis))

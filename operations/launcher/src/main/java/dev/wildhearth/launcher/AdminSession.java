@@ -27,6 +27,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -182,6 +183,15 @@ public final class AdminSession {
             throw new ClusterException("the terrain generator failed; see the stores' logs: chunk_id=" + resourceId);
         }
         return image.toResource();
+    }
+
+    /** Includes every erasure that was saved before this call. */
+    public ErasedPlayers readErasedPlayers() {
+        // A command learns the cluster version from its first reply.
+        var _ = fetchLogStatus();
+        return getClusterVersion() < ErasedPlayers.CLUSTER_VERSION
+                ? ErasedPlayers.NONE
+                : ErasedPlayers.readFrom(readResource(ErasedPlayers.COUNTER_ID), this::readResource);
     }
 
     public ExportPage exportPage(

@@ -8,6 +8,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /**
@@ -54,6 +55,18 @@ public final class WorldSection {
         }
         TerrainJar.requirePlugin(directory, world);
         return world;
+    }
+
+    /** Returns the instance id that {@code directory} has recorded. It loads neither the cluster file nor any code. */
+    static OptionalLong findInstanceId(ClusterDirectory directory) {
+        Path identityFile = directory.getWorldIdentityFile();
+        String identity = Files.isRegularFile(identityFile)
+                ? new String(DurableFiles.readBytes(identityFile), StandardCharsets.UTF_8).strip()
+                : "";
+        return IDENTITY_FORMAT.matcher(identity).matches()
+                ? OptionalLong.of(
+                        Long.parseLong(identity.substring(identity.lastIndexOf(' ') + 1, identity.length() - 1)))
+                : OptionalLong.empty();
     }
 
     static void recordIdentity(ClusterDirectory directory, WorldSettings world) {

@@ -69,6 +69,7 @@ final class EditFinder {
         boolean selectsResource =
                 filter.resourceIds().length > 0 || filter.rectangle().isPresent();
         return !cause.isUndoStep()
+                && !cause.isErasure()
                 && (cause.ruleId() != ResourceDelta.Cause.CROSSING_RULE_ID || hasRevertedMutation(delta))
                 && (selection.getPlayerIds().isEmpty()
                         || selection.getPlayerIds().contains(cause.getAuthorId()))

@@ -17,6 +17,7 @@ import dev.wildhearth.cluster.store.StoreReadClient;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
@@ -136,7 +137,7 @@ public final class UndoClients implements UndoTarget {
     }
 
     /** The journal's last step as of {@code position}. */
-    record JournalState(JournalEntry lastEntry, long position) {}
+    record JournalState(JournalEntry lastEntry, long position, ErasedPlayers erasedPlayers) {}
 
     JournalState readJournalState() {
         long minPosition = fetchLogPosition();
@@ -146,7 +147,20 @@ public final class UndoClients implements UndoTarget {
                         new ReadProtocol.ReadResource(JournalEntry.RESOURCE_ID, false, true),
                         minPosition,
                         image::complete)));
-        return new JournalState(JournalEntry.readFrom(result.image().toResource()), result.position());
+        Resource journal = result.image().toResource();
+        return new JournalState(
+                JournalEntry.readFrom(journal), result.position(), ErasedPlayers.readFrom(journal, this::readResource));
+    }
+
+    /** Includes every erasure that was saved before this call. */
+    public ErasedPlayers readErasedPlayers() {
+        return readJournalState().erasedPlayers();
+    }
+
+    private Resource readResource(ResourceId resourceId) {
+        var resources = new ArrayList<Resource>(1);
+        readResources(List.of(resourceId), resources::add);
+        return resources.getFirst();
     }
 
     /** Both callbacks run on the event loop. {@code consumer} receives the deltas of each resource in order. */

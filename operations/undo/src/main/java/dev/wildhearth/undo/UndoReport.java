@@ -1,5 +1,6 @@
 package dev.wildhearth.undo;
 
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.undo.ChangeCounts;
 import dev.wildhearth.world.undo.Claim;
 import dev.wildhearth.world.undo.Conflict;
@@ -70,7 +71,8 @@ public record UndoReport(
             List<Claim> purchases,
             List<Location> stoppedMachines,
             long pausedResourceCount,
-            Optional<Long> trimmedUntilMillis) {
+            Optional<Long> trimmedUntilMillis,
+            ErasedPlayers erasedPlayers) {
         var conflictCounts = new LinkedHashMap<Conflict, Long>();
         for (Reversal reversal : reversals) {
             for (Conflict conflict : reversal.conflicts()) {
@@ -83,7 +85,7 @@ public record UndoReport(
         var conflicts = new ArrayList<ConflictTotal>();
         conflictCounts.forEach((conflict, count) -> conflicts.add(new ConflictTotal(
                 conflict.kind(),
-                conflict.location().toString(),
+                formatLocation(conflict.location(), erasedPlayers),
                 conflict.item().type(),
                 conflict.item().uniqueId(),
                 count)));
@@ -101,9 +103,9 @@ public record UndoReport(
                 sumChanges(reversals),
                 sumChanges(newReversals),
                 debitedPlayerIds,
-                sumRecoveries(reversals),
-                sumRecoveries(newReversals),
-                sumClaims(purchases.stream()),
+                sumRecoveries(reversals, erasedPlayers),
+                sumRecoveries(newReversals, erasedPlayers),
+                sumClaims(purchases.stream(), erasedPlayers),
                 conflicts,
                 stoppedMachines.stream().map(Location::toString).toList(),
                 pausedResourceCount,
@@ -116,18 +118,24 @@ public record UndoReport(
         return reversals.stream().map(Reversal::changes).reduce(ChangeCounts.ZERO, ChangeCounts::add);
     }
 
-    private static List<Recovery> sumRecoveries(Collection<Reversal> reversals) {
-        return sumClaims(reversals.stream()
-                .flatMap(reversal -> reversal.usedClaims().stream())
-                .filter(claim -> !claim.source().equals(claim.holding())));
+    private static List<Recovery> sumRecoveries(Collection<Reversal> reversals, ErasedPlayers erasedPlayers) {
+        return sumClaims(
+                reversals.stream()
+                        .flatMap(reversal -> reversal.usedClaims().stream())
+                        .filter(claim -> !claim.source().equals(claim.holding())),
+                erasedPlayers);
     }
 
-    private static List<Recovery> sumClaims(Stream<Claim> claims) {
+    private static String formatLocation(Location location, ErasedPlayers erasedPlayers) {
+        return erasedPlayers.containsRecord(location.resourceId()) ? "player(erased)" : location.toString();
+    }
+
+    private static List<Recovery> sumClaims(Stream<Claim> claims, ErasedPlayers erasedPlayers) {
         var counts = new LinkedHashMap<Holding, Long>();
         claims.forEach(claim -> counts.merge(claim.source(), claim.count(), Long::sum));
         var totals = new ArrayList<Recovery>();
         counts.forEach((source, count) -> totals.add(new Recovery(
-                source.getLocation().toString(),
+                formatLocation(source.getLocation(), erasedPlayers),
                 source.item().type(),
                 source.item().uniqueId(),
                 count)));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Claim;
@@ -65,6 +66,7 @@ final class UndoRun {
     private final StepSequence steps;
     private final UndoJournal journal = new UndoJournal();
     private final LaterChanges laterChanges;
+    private final ErasedPlayers erasedPlayers;
 
     /** The last result for each selected edit. */
     private final Map<EditId, Reversal> reversals = new LinkedHashMap<>();
@@ -104,6 +106,8 @@ final class UndoRun {
         laterChanges = new LaterChanges(selection, journal);
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
         UndoClients.JournalState journalState = clients.readJournalState();
+        erasedPlayers = journalState.erasedPlayers();
+        selection.requireUnerasedPlayers(erasedPlayers);
         history = new History(clients, journalState.position(), this::recordTrimming, onProgress);
         target = isPreview ? new PreviewWorld(clients, journalState.lastEntry(), journalState.position()) : clients;
         steps = new StepSequence(target, clients.drawRunId(), journalState.lastEntry(), onProgress);
@@ -160,7 +164,8 @@ final class UndoRun {
                         .toList(),
                 listStoppedMachines(edits),
                 steps.getPausedResourceCount(),
-                trimmedUntilMillis);
+                trimmedUntilMillis,
+                erasedPlayers);
     }
 
     private void revertPendingEdits() {

@@ -3,6 +3,7 @@ package dev.wildhearth.undo;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.PlayerRecord;
@@ -20,6 +21,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +125,20 @@ public record UndoSelection(
 
     public UndoSelection withKeptDataPrefixes(List<String> prefixes) {
         return new UndoSelection(query, followsItems, List.copyOf(prefixes), lastPosition, takesFromBuyers);
+    }
+
+    /** The report would show where an erased player has been. */
+    void requireUnerasedPlayers(ErasedPlayers erasedPlayers) {
+        Stream.concat(
+                        getPlayerIds().stream().map(ResourceId::ofPlayer),
+                        Arrays.stream(query.filter().resourceIds()).mapToObj(ResourceId::new))
+                .filter(erasedPlayers::containsRecord)
+                .findFirst()
+                .ifPresent(id -> {
+                    throw new UndoException(
+                            "an erased player cannot be selected; select an area or a rule instead: player_id="
+                                    + id.getPlayerId());
+                });
     }
 
     List<Long> getPlayerIds() {

@@ -66,6 +66,9 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     @Override
     public boolean tryAddItems(ItemStack items) {
         Container container = getContainer();
+        if (ErasureEdit.isTombstone(resource)) {
+            return items.isEmpty();
+        }
         if (computeMissingRoom(container, items) > 0 && !tryMergeStacks(container, items)) {
             return false;
         }

@@ -6,6 +6,7 @@ import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.ChangeCounts;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reverts one edit, and decides which parts of it may be reverted without the others. */
 final class EditReverter {
@@ -86,7 +88,39 @@ final class EditReverter {
         return debitedPlayerIds;
     }
 
+    /** Returns the record of the author of {@code effect}, if its reversal restores data that may be this player's. */
+    static Optional<ResourceId> findDataAuthor(EditEffect effect) {
+        boolean restoresData = effect.locations().stream()
+                .filter(LocationChange::changesValue)
+                .flatMap(change -> change.values().stream())
+                .anyMatch(value -> switch (value.oldValue()) {
+                    case Mutation.SetCustomData set ->
+                        set.value().length > 0 && !set.key().startsWith(QuotaLedger.KEY_PREFIX);
+                    case Mutation.SetBlockData set -> set.value().length > 0 && !value.isMachineStop();
+                    case Mutation.SetEntityData set -> set.value().length > 0;
+                    default -> false;
+                });
+        return restoresData && effect.authorId() >= 1 && effect.authorId() <= ResourceId.MAX_PLAYER_ID
+                ? Optional.of(ResourceId.ofPlayer(effect.authorId()))
+                : Optional.empty();
+    }
+
+    /** The step holds these records, so the check also covers an erasure that follows the undo's start. */
+    private Optional<ResourceId> findErasedPlayer() {
+        return Stream.concat(
+                        findDataAuthor(effect).stream(),
+                        locationChanges.stream().map(change -> change.location().resourceId()))
+                .filter(id -> id.isPlayer() && ErasureEdit.isTombstone(workingSet.getResource(id, false)))
+                .findFirst();
+    }
+
     private Reversal attemptReversal(WorkingSet.Savepoint savepoint) {
+        Optional<ResourceId> erasedId = findErasedPlayer();
+        if (erasedId.isPresent()) {
+            return Reversal.ofSkipped(
+                    effect.id(),
+                    List.of(Conflict.ofLocation(Conflict.Kind.PLAYER_ERASED, Location.ofBlock(erasedId.get(), 0))));
+        }
         // Only an edit's rule knows the worth of what it wrote. A partial reversal could return inputs and leave
         // outputs.
         boolean isIndivisible = !effect.allowsPartialReversal()

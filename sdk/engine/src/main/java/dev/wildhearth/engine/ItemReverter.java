@@ -225,7 +225,7 @@ final class ItemReverter {
 
     private @Nullable Inventory findContainer(Holding holding) {
         Resource resource = workingSet.getResource(holding.resourceId(), false);
-        return resource.getContainer(holding.containerKey()) == null
+        return resource.getContainer(holding.containerKey()) == null || ErasureEdit.isTombstone(resource)
                 ? null
                 : new ContainerAccess(workingSet, resource, holding.containerKey());
     }

@@ -106,6 +106,11 @@ abstract class RuleContext implements Transaction {
     }
 
     @Override
+    public boolean isPlayerErased(long playerId) {
+        return ErasureEdit.isTombstone(getPlayer(playerId));
+    }
+
+    @Override
     public Inventory getInventory(long playerId) {
         return new ContainerAccess(workingSet, getPlayer(playerId), PlayerRecord.INVENTORY_KEY);
     }

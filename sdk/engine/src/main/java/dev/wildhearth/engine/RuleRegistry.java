@@ -3,6 +3,7 @@ package dev.wildhearth.engine;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.api.EntityRule;
+import dev.wildhearth.api.EraseRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
@@ -40,6 +41,7 @@ public final class RuleRegistry implements GameRegistry {
     private final Int2ObjectMap<Registration<BlockRule>> blockRulesByType = new Int2ObjectOpenHashMap<>();
     private final List<Registration<SessionRule>> loginRules = new ArrayList<>();
     private final List<Registration<SessionRule>> logoutRules = new ArrayList<>();
+    private final List<Registration<EraseRule>> eraseRules = new ArrayList<>();
     private final Int2ObjectMap<EntityType> entityTypes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<BlockDefinition> blocks = new Int2ObjectAVLTreeMap<>();
     private final Int2ObjectMap<ItemDefinition> items = new Int2ObjectAVLTreeMap<>();
@@ -61,6 +63,7 @@ public final class RuleRegistry implements GameRegistry {
         interceptors.sort(Comparator.comparingInt(Registration::ruleId));
         loginRules.sort(Comparator.comparingInt(Registration::ruleId));
         logoutRules.sort(Comparator.comparingInt(Registration::ruleId));
+        eraseRules.sort(Comparator.comparingInt(Registration::ruleId));
         content = new GameContent(List.copyOf(blocks.values()), List.copyOf(items.values()), hasMovementCheck);
     }
 
@@ -146,6 +149,12 @@ public final class RuleRegistry implements GameRegistry {
     }
 
     @Override
+    public void addEraseRule(int ruleId, EraseRule rule) {
+        reserveId(ruleId, rule);
+        eraseRules.add(new Registration<>(ruleId, rule));
+    }
+
+    @Override
     public void enableMovementCheck() {
         hasMovementCheck = true;
     }
@@ -196,6 +205,10 @@ public final class RuleRegistry implements GameRegistry {
 
     List<Registration<SessionRule>> getLogoutRules() {
         return logoutRules;
+    }
+
+    List<Registration<EraseRule>> getEraseRules() {
+        return eraseRules;
     }
 
     Optional<Registration<SpawnRule>> findSpawnRule() {

@@ -116,6 +116,7 @@ public final class TestWorld {
     /** Runs the login rules, and makes the player online. A rejection fails the test. */
     public void logIn(Actor actor) {
         runSessionEdit(actor, SessionEdit::addLoginRules);
+        markSession(actor.playerId(), true);
         setPlayerPosition(actor.playerId(), actor.position());
     }
 
@@ -123,6 +124,26 @@ public final class TestWorld {
     public void logOut(Actor actor) {
         removePlayerPosition(actor.playerId());
         runSessionEdit(actor, SessionEdit::addLogoutRules);
+        markSession(actor.playerId(), false);
+    }
+
+    /** Erases a player as {@code player erase} does, with the logout rules if the player has logged in. Returns the outcome. */
+    public Outcome erasePlayer(long playerId) {
+        var erasure = new ErasureEdit(engine, playerId, false);
+        ExecutionResult result = runEdit(erasure::getEdit, erasure::completeChanges);
+        while (result instanceof ExecutionResult.Rejected && erasure.trySkipLogoutRule()) {
+            result = runEdit(erasure::getEdit, erasure::completeChanges);
+        }
+        if (result instanceof ExecutionResult.Applied) {
+            removePlayerPosition(playerId);
+        }
+        return toOutcome(result);
+    }
+
+    private void markSession(long playerId, boolean hasSession) {
+        resources
+                .computeIfAbsent(ResourceId.ofPlayer(playerId), this::createResource)
+                .apply(new Mutation.SetCustomData(PlayerRecord.SESSION_KEY, new byte[hasSession ? 1 : 0]));
     }
 
     private SessionEdit runSessionEdit(Actor actor, Consumer<SessionEdit> ruleSelector) {
@@ -340,12 +361,17 @@ public final class TestWorld {
     }
 
     private ExecutionResult runEdit(Supplier<PreparedEdit> preparation) {
+        return runEdit(preparation, _ -> {});
+    }
+
+    private ExecutionResult runEdit(Supplier<PreparedEdit> preparation, Consumer<List<ResourceChange>> beforeCommit) {
         ExecutionResult result = engine.executeEdit(preparation.get(), environment);
         while (result instanceof ExecutionResult.Deferred) {
             LockSupport.parkNanos(Machine.Schedule.TICK_DURATION.toNanos());
             result = engine.executeEdit(preparation.get(), environment);
         }
         if (result instanceof ExecutionResult.Applied applied) {
+            beforeCommit.accept(applied.changes());
             messages.addAll(applied.output().messages());
             if (applied.output().reply().length > 0) {
                 lastReply = applied.output().reply();

@@ -25,6 +25,9 @@ record UndoRule(UndoStep step) {
     void declareResources(ResourceSet resources) {
         resources.setMaxSize(MAX_RESOURCE_COUNT);
         step.streamResourceIds().forEach(resourceId -> resources.addResource(resourceId, false));
+        step.effects()
+                .forEach(effect ->
+                        EditReverter.findDataAuthor(effect).ifPresent(id -> resources.addResource(id, false)));
         step.effects().stream()
                 .flatMap(effect -> effect.locations().stream())
                 .filter(LocationReverter::setsBlock)

@@ -169,6 +169,9 @@ final class WorkingSet {
 
     void applyMutation(Resource resource, Reversible mutation) {
         countAccess();
+        if (ErasureEdit.isTombstone(resource) && !ErasureEdit.checkTombstoneWrite(resource, mutation)) {
+            return;
+        }
         deltaBytes += MAX_FIXED_MUTATION_BYTES + computeVariableBytes(mutation);
         if (deltaBytes > MAX_DELTA_BYTES) {
             throw new RuleFaultException("edit is too large: maxDeltaBytes=" + MAX_DELTA_BYTES);

@@ -49,6 +49,9 @@ public interface GameRegistry {
     /** Adds a rule that commits when a connection has closed or, if its gateway has failed, with the next login. */
     void addLogoutRule(int ruleId, SessionRule rule);
 
+    /** Adds a rule that commits with the erasure of a player. Such rules run in ascending order of id. */
+    void addEraseRule(int ruleId, EraseRule rule);
+
     /** Makes gateways stop players at {@linkplain BlockDefinition#isSolid solid} blocks. */
     void enableMovementCheck();
 

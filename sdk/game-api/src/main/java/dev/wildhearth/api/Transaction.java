@@ -60,6 +60,9 @@ public interface Transaction {
      */
     boolean hasPlayer(long playerId);
 
+    /** An erased player fails {@link #hasPlayer}. The inventory has no room, and changes of the data are discarded. */
+    boolean isPlayerErased(long playerId);
+
     Inventory getInventory(long playerId);
 
     /** Moves a player, who if offline starts there at the next login. Check an untrusted id with {@link #hasPlayer}. */

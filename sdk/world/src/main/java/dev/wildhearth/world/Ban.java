@@ -20,6 +20,9 @@ public record Ban(long endUnixMillis, boolean suspendsMachines, String reason, l
 
     public static final long PERMANENT = Long.MAX_VALUE;
 
+    /** Refuses each login of an erased player. It is not stored, so no unban lifts it. */
+    public static final Ban ERASED = new Ban(PERMANENT, false, "this player was erased");
+
     /** The client id of a record whose connection a ban or kick has ended. No client may use it. */
     public static final long NO_CLIENT_ID = 0;
 
@@ -87,6 +90,10 @@ public record Ban(long endUnixMillis, boolean suspendsMachines, String reason, l
         return hasDuration() && expectedEndMillis - endUnixMillis > MAX_DISPLAY_ERROR.toMillis()
                 ? new Ban(expectedEndMillis, suspendsMachines, reason, endWorldMillis)
                 : this;
+    }
+
+    public Ban withoutReason() {
+        return new Ban(endUnixMillis, suspendsMachines, "", endWorldMillis);
     }
 
     public boolean hasDuration() {

@@ -20,7 +20,7 @@ public final class DeltaOutline {
     private final int mutationOffset;
     private final int endOffset;
 
-    private boolean isSimple = true;
+    private boolean isSimple;
     private boolean setsCustomData;
     private int blockCount;
     private long sequenceNumber;
@@ -43,7 +43,9 @@ public final class DeltaOutline {
         reader.readLong();
         long playerId = reader.readLong();
         reader.readLong();
-        isMachineStep = ResourceDelta.Cause.isMachineStep(playerId, reader.readInt());
+        int ruleId = reader.readInt();
+        isMachineStep = ResourceDelta.Cause.isMachineStep(playerId, ruleId);
+        isSimple = ruleId != ResourceDelta.Cause.ERASURE_RULE_ID;
         if (reader.readInt() == DeltaCodec.FORMAT_2_MARKER) {
             reader.readLong();
             reader.skipBytes(reader.readLength());
@@ -102,7 +104,7 @@ public final class DeltaOutline {
 
     /**
      * Returns whether the delta changes only blocks, slots, custom data, machine ticks, and a player's position, replies and
-     * one outcome, and each of them in a resource of the right kind.
+     * one outcome, and each of them in a resource of the right kind. No delta of an erasure is simple.
      */
     public boolean isSimple() {
         return isSimple;

@@ -89,6 +89,11 @@ public sealed interface Mutation {
     @Tag(25)
     record RecordReply(long sequenceNumber, byte[] payload) implements Mutation {}
 
+    /** Removes a player's position, travel origin, replies and the reasons of outcomes. It is part of an erasure. */
+    @Tag(40)
+    @Since(ErasedPlayers.CLUSTER_VERSION)
+    record ClearPlayerState() implements Mutation {}
+
     /** A change to a chunk's {@link EntityTable}. */
     @Since(EntityState.CLUSTER_VERSION)
     sealed interface OfEntity extends Reversible {}

@@ -28,6 +28,9 @@ public final class PlayerRecord extends Resource {
     /** The custom data that is present from the run of a player's login rules until that of the logout rules. */
     public static final String SESSION_KEY = "wildhearth/session";
 
+    /** The custom data that marks a tombstone. Like a ban, no rule can list or change it. */
+    public static final String ERASED_KEY = Ban.KEY_PREFIX + "erased";
+
     /** The reply of an edit whose rule has set none. */
     public static final byte[] NO_REPLY = {};
 
@@ -48,6 +51,8 @@ public final class PlayerRecord extends Resource {
 
     /** Saves each edit a search of the custom data. */
     private boolean hasTeleport;
+
+    private boolean isErased;
 
     PlayerRecord(ResourceId id) {
         super(id);
@@ -75,6 +80,11 @@ public final class PlayerRecord extends Resource {
         return getClientId() != Ban.NO_CLIENT_ID
                 || getTravelOrigin().isPresent()
                 || getPosition().isPresent();
+    }
+
+    /** Returns whether this is the tombstone of an erased player, which is final. */
+    public boolean isErased() {
+        return isErased;
     }
 
     public Optional<BlockPosition> getPosition() {
@@ -144,8 +154,24 @@ public final class PlayerRecord extends Resource {
                 super.apply(data);
                 hasTeleport = data.value().length > 0;
             }
+            case Mutation.SetCustomData data
+            when data.key().equals(ERASED_KEY) -> {
+                super.apply(data);
+                isErased = data.value().length > 0;
+            }
+            case Mutation.ClearPlayerState() -> clearState();
             default -> super.apply(mutation);
         }
+    }
+
+    /** Keeps each outcome's status, because a gateway may still report it. */
+    private void clearState() {
+        position = null;
+        travelOrigin = null;
+        replies = List.of();
+        replyBytes = 0;
+        unsavedOutcomes.replaceAll(recorded -> new RecordOutcome(
+                recorded.sequenceNumber(), new Outcome(recorded.outcome().status(), "")));
     }
 
     private void recordOutcome(RecordOutcome recorded) {

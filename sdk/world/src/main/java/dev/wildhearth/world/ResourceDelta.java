@@ -34,6 +34,9 @@ public record ResourceDelta(
         /** The edit with which a worker moves an entity to the chunk that it has reached, or stops it at the border. */
         public static final int CROSSING_RULE_ID = 998;
 
+        /** The edit that erases the player {@code machineOwnerId}. It has no old values of custom, block or entity data. */
+        public static final int ERASURE_RULE_ID = 996;
+
         public Cause(long playerId, long sequenceNumber, int ruleId, int deltaCount) {
             this(playerId, sequenceNumber, ruleId, deltaCount, 0);
         }
@@ -47,12 +50,16 @@ public record ResourceDelta(
             return playerId == 0 && ruleId == UNDO_RULE_ID;
         }
 
+        public boolean isErasure() {
+            return playerId == 0 && ruleId == ERASURE_RULE_ID;
+        }
+
         public boolean isMachineStep() {
             return isMachineStep(playerId, ruleId);
         }
 
         static boolean isMachineStep(long playerId, int ruleId) {
-            return playerId == 0 && ruleId != UNDO_RULE_ID;
+            return playerId == 0 && ruleId != ERASURE_RULE_ID && ruleId != UNDO_RULE_ID;
         }
     }
 

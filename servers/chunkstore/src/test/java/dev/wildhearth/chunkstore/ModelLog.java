@@ -56,8 +56,11 @@ final class ModelLog {
 
     /** Commits one edit, whose wall-clock time equals its position, and returns that position. */
     long commitEdit(ResourceId id, Mutation... mutations) {
+        return commitEdit(id, new ResourceDelta.Cause(id.isChunk() ? 0 : id.getPlayerId(), 0, 1, 1), mutations);
+    }
+
+    long commitEdit(ResourceId id, ResourceDelta.Cause cause, Mutation... mutations) {
         Resource resource = resources.computeIfAbsent(id, Resource::createInitial);
-        var cause = new ResourceDelta.Cause(id.isChunk() ? 0 : id.getPlayerId(), 0, 1, 1);
         var delta = new ResourceDelta(id, resource.getVersion() + 1, new FencingToken(1), cause, List.of(mutations));
         lastDelta = new CommittedDelta(delta, resource instanceof Chunk chunk ? chunk.getBlockVersion() : 0);
         resource.apply(delta);

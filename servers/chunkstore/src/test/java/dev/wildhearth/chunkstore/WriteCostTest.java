@@ -8,14 +8,18 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small edit of a large resource writes about its own size, and the result is the same. */
 class WriteCostTest {
@@ -58,6 +62,30 @@ class WriteCostTest {
 
         assertThat(store.rows.readValue(Table.CHANGES, PARTITION, CHUNK_ID.value()))
                 .hasSizeLessThan(25_000);
+        restartAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 100_000})
+    void erasureLeavesNoRowWithTheRemovedValue(int otherValueBytes) throws IOException {
+        byte[] email = "player@example.com".getBytes(StandardCharsets.UTF_8);
+        restartStore();
+        flushEdit(
+                new Mutation.SetCustomData("other", new byte[otherValueBytes]),
+                new Mutation.SetCustomData("email", email));
+        assertThat(store.rows.readValue(Table.CUSTOM_DATA, PARTITION, CHUNK_ID.value()))
+                .containsSequence(email);
+
+        long position = cluster.log.commitEdit(
+                CHUNK_ID,
+                new ResourceDelta.Cause(0, 1, ResourceDelta.Cause.ERASURE_RULE_ID, 1, 42),
+                new Mutation.SetCustomData("email", new byte[0]));
+        cluster.waitUntil(() -> store.getFlushedPosition() >= position);
+
+        assertThat(new String(
+                        store.rows.readValue(Table.CUSTOM_DATA, PARTITION, CHUNK_ID.value()),
+                        StandardCharsets.ISO_8859_1))
+                .doesNotContain("example.com");
         restartAndCheck();
     }
 

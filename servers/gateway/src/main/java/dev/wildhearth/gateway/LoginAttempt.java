@@ -260,7 +260,7 @@ final class LoginAttempt {
 
     private void refuseIfSuperseded(PlayerRecord playerRecord) {
         if (loggedIn != null && playerRecord.getEpoch() > loggedIn.epoch()) {
-            onRefused.accept(Ban.readFrom(playerRecord)
+            onRefused.accept((playerRecord.isErased() ? Optional.of(Ban.ERASED) : Ban.readFrom(playerRecord))
                     .filter(_ -> playerRecord.getClientId() == Ban.NO_CLIENT_ID)
                     .map(RefusalException::createBanned)
                     .orElseGet(

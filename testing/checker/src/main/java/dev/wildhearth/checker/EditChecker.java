@@ -74,6 +74,10 @@ final class EditChecker {
             List<Effect> effects = evidence.effects();
             if (key.playerId() == 0 && UndoModel.isUndoStep(effects.getFirst().commit())) {
                 checkCommit(effects);
+            } else if (key.playerId() == 0 && effects.getFirst().commit().ruleId() == ErasureModel.RULE_ID) {
+                checkCommit(effects);
+                statistics.merge("erasure_count", 1L, Long::sum);
+                checkExplanation(effects, ErasureModel.explainErasure(effects));
             } else if (key.playerId() == 0) {
                 checkCommit(effects);
                 statistics.merge("machine_step_count", 1L, Long::sum);

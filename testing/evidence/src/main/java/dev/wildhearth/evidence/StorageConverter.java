@@ -200,6 +200,7 @@ final class StorageConverter {
                         Mutation.SetConnection _,
                         Mutation.SetPosition _,
                         Mutation.SetTravelOrigin _,
+                        Mutation.ClearPlayerState _,
                         Mutation.RecordReply _ -> {}
             }
         }

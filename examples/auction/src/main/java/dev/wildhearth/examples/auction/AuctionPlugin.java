@@ -12,6 +12,7 @@ public final class AuctionPlugin implements GamePlugin {
     public static final int SETTLEMENT_RULE_ID = 1703;
     public static final int LIST_QUERY_ID = 1704;
     private static final int PROTECTION_RULE_ID = 1705;
+    private static final int ERASE_RULE_ID = 1706;
 
     /** To a player who was outbid. The payload is the {@link Auction}. */
     public static final String OUTBID_TOPIC = "auction/outbid";
@@ -28,6 +29,7 @@ public final class AuctionPlugin implements GamePlugin {
         registry.addAction(COLLECT_ACTION_ID, new Mailbox());
         registry.addMachine(SETTLEMENT_RULE_ID, new SettleAuctions());
         registry.addInterceptor(PROTECTION_RULE_ID, SettleAuctions::protectMachine);
+        registry.addEraseRule(ERASE_RULE_ID, Mailbox::destroyMailbox);
         registry.addQuery(LIST_QUERY_ID, new ListAuctions());
     }
 }

@@ -25,6 +25,11 @@ final class Mailbox implements Rule<byte[], ActionTransaction> {
 
     /** Never rejects for lack of room, so a full inventory cannot block a bid or a settlement. */
     static void deliverItems(Transaction transaction, long playerId, ItemStack items) {
+        // An erased player's open auctions and bids still end as usual, but must not create another mailbox.
+        if (transaction.isPlayerErased(playerId)) {
+            transaction.declareDestroyed(items);
+            return;
+        }
         if (transaction.getInventory(playerId).tryAddItems(items)) {
             return;
         }
@@ -33,6 +38,15 @@ final class Mailbox implements Rule<byte[], ActionTransaction> {
         while (!remainder.isEmpty()) {
             writeLastPageIndex(transaction, playerId, ++pageIndex);
             remainder = addFittingItems(openPage(transaction, playerId, pageIndex), remainder);
+        }
+    }
+
+    /** Removes the mailbox of a player who is being erased, with its items. */
+    static void destroyMailbox(ActionTransaction transaction) {
+        long playerId = transaction.getActor().playerId();
+        destroyRecord(transaction, getRecordName(playerId));
+        for (int pageIndex = readLastPageIndex(transaction, playerId); pageIndex >= 0; pageIndex--) {
+            destroyRecord(transaction, getPageName(playerId, pageIndex));
         }
     }
 
@@ -71,6 +85,12 @@ final class Mailbox implements Rule<byte[], ActionTransaction> {
             transaction.removeRecord(recordName);
         }
         return isEmpty;
+    }
+
+    private static void destroyRecord(Transaction transaction, String recordName) {
+        if (transaction.findRecord(recordName).isPresent()) {
+            transaction.removeRecord(recordName).forEach(transaction::declareDestroyed);
+        }
     }
 
     private static void collectContainer(Inventory source, Inventory target) {

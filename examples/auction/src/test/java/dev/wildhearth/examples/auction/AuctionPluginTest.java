@@ -58,6 +58,29 @@ class AuctionPluginTest {
     }
 
     @Test
+    void destroysMailboxOfErasedSeller() {
+        world.giveItems(SELLER_ID, ItemStack.of(NaturalBlocks.STONE, 36 * 64));
+        world.advanceTicks(200);
+        assertThat(hasMailbox()).isTrue();
+
+        assertThat(world.erasePlayer(SELLER_ID)).isEqualTo(Outcome.SAVED);
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    void settlesAuctionOfErasedSeller() {
+        placeBid(2, 7);
+        assertThat(world.erasePlayer(SELLER_ID)).isEqualTo(Outcome.SAVED);
+
+        assertThat(world.advanceTicks(200)).containsOnly(Outcome.SAVED);
+
+        assertThat(countLots(2)).isOne();
+        assertThat(world.countPlayerItems(SELLER_ID, GOLD)).isZero();
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
     void returnsLotWithoutBid() {
         world.advanceTicks(199);
         assertThat(countLots(SELLER_ID)).isZero();
@@ -237,6 +260,11 @@ class AuctionPluginTest {
 
         assertThat(sharedWorld.runAction(createActor(2), 2000, new byte[0]).reason())
                 .startsWith("machine settles auctions");
+    }
+
+    private boolean hasMailbox() {
+        return world.query(transaction ->
+                transaction.findRecord("auction/mailbox/" + SELLER_ID + "/0").isPresent());
     }
 
     private Outcome collectItems(long playerId) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.examples.claims;
 
+import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
@@ -21,6 +22,12 @@ record Claim(long ownerId, String memberPermission) {
     static final String DATA_KEY = "client/claim";
     private static final String MEMBER_KEY_PREFIX = "claims/member/";
     private static final String COUNT_KEY = "claims/count";
+
+    /** The owner's data has an entry for each claim, followed by the chunk's {@code X,Z}. */
+    private static final String INDEX_KEY_PREFIX = "claims/chunk/";
+
+    /** Fits the resource limit of one edit. Only an administrator can have more claims. */
+    private static final int MAX_ERASED_CLAIM_COUNT = 128;
 
     static Optional<Claim> findClaim(BlockPosition position, Transaction transaction) {
         ByteBuffer value = ByteBuffer.wrap(getClaimData(position, transaction).getValue(DATA_KEY));
@@ -49,6 +56,32 @@ record Claim(long ownerId, String memberPermission) {
         data.setValue(
                 COUNT_KEY, ByteBuffer.allocate(Integer.BYTES).putInt(claimCount).array());
         return claimCount;
+    }
+
+    static void setIndexEntry(long ownerId, BlockPosition position, boolean isClaimed, Transaction transaction) {
+        String key = INDEX_KEY_PREFIX + position.getChunkId().getChunkX() + ","
+                + position.getChunkId().getChunkZ();
+        transaction.getPlayerData(ownerId).setValue(key, new byte[isClaimed ? 1 : 0]);
+    }
+
+    /** Releases the claims of a player who is being erased. The erasure itself clears the index and the count. */
+    static void releaseClaims(ActionTransaction transaction) {
+        long playerId = transaction.getActor().playerId();
+        for (String key : transaction.getPlayerData(playerId).listKeys(INDEX_KEY_PREFIX).stream()
+                .limit(MAX_ERASED_CLAIM_COUNT)
+                .toList()) {
+            int separatorIndex = key.indexOf(',');
+            var position = new BlockPosition(
+                    Integer.parseInt(key.substring(INDEX_KEY_PREFIX.length(), separatorIndex))
+                            * BlockPosition.CHUNK_SIDE,
+                    0,
+                    Integer.parseInt(key.substring(separatorIndex + 1)) * BlockPosition.CHUNK_SIDE);
+            if (findClaim(position, transaction)
+                    .filter(claim -> claim.ownerId == playerId)
+                    .isPresent()) {
+                removeClaim(position, transaction);
+            }
+        }
     }
 
     /** Reads the rest of {@code buffer}. */

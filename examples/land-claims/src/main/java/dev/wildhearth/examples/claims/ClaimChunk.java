@@ -52,6 +52,9 @@ final class ClaimChunk implements Rule<ClaimChunk.Request, ActionTransaction> {
                 && !actor.hasPermission(Actor.ADMIN_PERMISSION)) {
             throw new RejectionException("too many claims: maxClaimCount=" + MAX_CLAIM_COUNT);
         }
+        if (existing.isEmpty()) {
+            Claim.setIndexEntry(actor.playerId(), request.position(), true, transaction);
+        }
         long ownerId = existing.map(Claim::ownerId).orElse(actor.playerId());
         new Claim(ownerId, request.memberPermission()).saveClaim(request.position(), transaction);
     }

@@ -28,6 +28,7 @@ final class ReleaseChunk implements Rule<BlockPosition, ActionTransaction> {
             throw claim.createRejection(position);
         }
         Claim.removeClaim(position, transaction);
+        Claim.setIndexEntry(claim.ownerId(), position, false, transaction);
         Claim.addToClaimCount(claim.ownerId(), -1, transaction);
     }
 }

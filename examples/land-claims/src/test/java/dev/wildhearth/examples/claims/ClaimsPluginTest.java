@@ -57,6 +57,16 @@ class ClaimsPluginTest {
     }
 
     @Test
+    void releasesOnlyTheClaimsOfAnErasedPlayer() {
+        assertThat(claimChunk(STRANGER, 31, "")).isEqualTo(SAVED);
+
+        assertThat(world.erasePlayer(OWNER.playerId())).isEqualTo(SAVED);
+
+        assertThat(placeBlock(STRANGER, 33, NaturalBlocks.STONE)).isEqualTo(SAVED);
+        assertThat(placeBlock(MEMBER, 31, NaturalBlocks.STONE).reason()).startsWith(VETO);
+    }
+
+    @Test
     void vetoesExplosionFromAdjacentChunk() {
         placeBlock(STRANGER, 31, Materials.EXPLOSIVE);
 

@@ -7,6 +7,7 @@ import dev.wildhearth.backup.BackupSeries;
 import dev.wildhearth.backup.BackupTimelines;
 import dev.wildhearth.backup.BackupTrust;
 import dev.wildhearth.backup.ClusterSource;
+import dev.wildhearth.backup.LaterErasures;
 import dev.wildhearth.backup.Manifest;
 import dev.wildhearth.backup.RestorePoint;
 import dev.wildhearth.backup.Restorer;
@@ -129,6 +130,7 @@ public final class BackupCommand {
             @Mixin DirectoryOption directoryOption,
             @Mixin LayoutOptions layout,
             @Mixin TrustOptions trustOptions,
+            @Mixin ErasureOptions erasureOptions,
             @Option(names = "--load-on-hosts", description = "Leaves the stores' data to `backup load`.")
                     boolean loadsOnHosts,
             @Option(
@@ -151,7 +153,9 @@ public final class BackupCommand {
                 throw new ConfigurationException(String.valueOf(e.getMessage()), e);
             }
         });
-        WorldSettings world = new Restorer(point, trust, !loadsOnHosts, new ProgressPrinter(getOutput()))
+        LaterErasures erasures = erasureOptions.findErasures(point, moment.getBackupDirectory());
+        WorldSettings world = new Restorer(
+                        point, trust, !loadsOnHosts, erasures.list(), new ProgressPrinter(getOutput()))
                 .restoreCluster(target, config);
         if (!loadsOnHosts) {
             printSummary(
@@ -166,7 +170,24 @@ public final class BackupCommand {
                         world.generation(),
                         TokenIssuer.formatAudience(world.instanceId()),
                         point.getPosition());
+        printErasures(erasures);
         directoryOption.printZoneWarnings(target.loadConfig());
+    }
+
+    private void printErasures(LaterErasures erasures) {
+        int playerCount = erasures.list().listAllIds().size();
+        if (erasures.sources().isEmpty()) {
+            getOutput()
+                    .println(
+                            "No list of erasures was found, so a player who was erased after this backup is restored. --erasures names a list.");
+        } else {
+            getOutput().printf("Read the erasures: player_count=%d sources=%s%n", playerCount, erasures.sources());
+        }
+        if (playerCount > 0) {
+            getOutput()
+                    .println(
+                            "`cluster up` applies them. On several machines, run `player sync-erasures` before players return.");
+        }
     }
 
     @Command(name = "load", description = "Loads this host's stores after `backup restore --load-on-hosts`.")

@@ -10,17 +10,22 @@ import dev.wildhearth.launcher.ClusterHealth;
 import dev.wildhearth.launcher.ClusterVersions;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Overload;
+import dev.wildhearth.launcher.PlayerEraser;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.launcher.plugin.PluginStatus;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.NodeConfig;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,7 +66,7 @@ final class StatusCommand implements Runnable {
         new ClusterVersions(health.statuses())
                 .findActiveVersion()
                 .ifPresent(version -> output.println("Cluster version: " + version));
-        health.listWarnings().forEach(warning -> output.println("Warning: " + warning));
+        listWarnings(health).forEach(warning -> output.println("Warning: " + warning));
         health.statuses()
                 .forEach(status ->
                         status.problems().forEach(problem -> output.printf("Problem: %s: %s%n", status.id(), problem)));
@@ -81,6 +86,19 @@ final class StatusCommand implements Runnable {
             output.println(
                     health.logStatus().isPresent() ? "World: fully replicated" : "World: replication is unknown");
         }
+    }
+
+    private List<String> listWarnings(ClusterHealth health) {
+        var warnings = new ArrayList<>(health.listWarnings());
+        try {
+            Set<Long> pendingIds = PlayerEraser.listPendingIds(directoryOption.getDirectory());
+            if (!pendingIds.isEmpty()) {
+                warnings.add(PlayerEraser.describePendingIds(pendingIds));
+            }
+        } catch (ConfigurationException | UncheckedIOException e) {
+            warnings.add(String.valueOf(e.getMessage()));
+        }
+        return warnings;
     }
 
     private static PluginStatus fetchPlugins(Cluster cluster, ClusterHealth health) {
@@ -166,7 +184,7 @@ final class StatusCommand implements Runnable {
         addPlugins(document.putObject("plugins"), plugins);
         document.put("saving_edits", health.listSavingFailures().isEmpty());
         health.listSavingFailures().forEach(document.putArray("saving_failures")::add);
-        health.listWarnings().forEach(document.putArray("warnings")::add);
+        listWarnings(health).forEach(document.putArray("warnings")::add);
         addOverload(document.putObject("overload"), Overload.summarizeStatuses(health.statuses()));
         health.logStatus()
                 .ifPresentOrElse(

@@ -1,10 +1,12 @@
 package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.CommandLock;
 import dev.wildhearth.launcher.ConsoleProcess;
+import dev.wildhearth.launcher.PlayerEraser;
 import dev.wildhearth.node.ClusterSettings;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -14,6 +16,7 @@ import dev.wildhearth.runtime.config.ConfigurationException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,6 +80,7 @@ final class UpCommand implements Runnable {
                 cluster.waitUntilServing(nodeIds, timeout, new LogWaitReporter(cluster, output)::printChangedReason);
             }
             output.printf("%d nodes are %s.%n", nodeIds.size(), skipsWait ? "started" : "serving");
+            applyPendingErasures(cluster, !skipsWait && nodeIds.containsAll(config.getAllNodes()));
             config.getNodes(Role.GATEWAY)
                     .forEach(gatewayId -> output.println(
                             "Gateway: " + config.getNode(gatewayId).getPlayerUri()));
@@ -88,6 +92,21 @@ final class UpCommand implements Runnable {
                 }
             }
         }
+    }
+
+    /** A restore leaves the erasures that followed its backup to the first start, because they run plug-ins. */
+    private void applyPendingErasures(Cluster cluster, boolean isServing) {
+        Set<Long> pendingIds = PlayerEraser.listPendingIds(cluster.getDirectory());
+        if (pendingIds.isEmpty()) {
+            return;
+        }
+        directoryOption
+                .getOutput()
+                .println(
+                        isServing
+                                ? "Applied the pending erasures: newly_erased_player_ids="
+                                        + new PlayerEraser(cluster, AdminSession.open(cluster)).syncErasures()
+                                : "Warning: " + PlayerEraser.describePendingIds(pendingIds));
     }
 
     private boolean tryInitializeCluster(ClusterDirectory directory) {

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One edit's changes to one resource, as {@code audit} prints them. Each change has a kind and the new values, and the old ones under {@code previous}. */
 public record AuditEntry(
@@ -23,6 +24,11 @@ public record AuditEntry(
         long version,
         List<ObjectNode> changes) {
     public static AuditEntry of(long position, long wallClockMillis, ResourceDelta delta) {
+        return of(position, wallClockMillis, delta, _ -> false);
+    }
+
+    /** Shows neither the key nor the value of a mutation or an inverse that {@code isWithheld} accepts. */
+    static AuditEntry of(long position, long wallClockMillis, ResourceDelta delta, Predicate<Mutation> isWithheld) {
         ResourceDelta.Cause cause = delta.cause();
         return new AuditEntry(
                 Instant.ofEpochMilli(wallClockMillis).toString(),
@@ -33,7 +39,7 @@ public record AuditEntry(
                 cause.ruleId(),
                 delta.resourceId().toString(),
                 delta.version(),
-                describeChanges(delta));
+                cause.isErasure() ? List.of(createChange("erasure")) : describeChanges(delta, isWithheld));
     }
 
     public String formatText() {
@@ -53,27 +59,46 @@ public record AuditEntry(
         if (ruleId == ResourceDelta.Cause.UNDO_RULE_ID) {
             return "an undo";
         }
+        if (ruleId == ResourceDelta.Cause.ERASURE_RULE_ID) {
+            return "an erasure";
+        }
         String source = ruleId == ResourceDelta.Cause.CROSSING_RULE_ID ? "an entity's crossing" : "a machine";
         return machineOwnerId == 0 ? source : source + " of player " + machineOwnerId;
     }
 
-    private static List<ObjectNode> describeChanges(ResourceDelta delta) {
+    private static List<ObjectNode> describeChanges(ResourceDelta delta, Predicate<Mutation> isWithheld) {
         Iterator<Mutation.Reversible> inverses = delta.decodeInverses().iterator();
         var changes = new ArrayList<ObjectNode>();
         for (Mutation mutation : delta.mutations()) {
+            Mutation inverse = mutation instanceof Mutation.Reversible && inverses.hasNext() ? inverses.next() : null;
+            if (isWithheld.test(mutation) || (inverse != null && isWithheld.test(inverse) && isRemoval(mutation))) {
+                changes.add(createChange("withheld"));
+                continue;
+            }
             ObjectNode change = describeMutation(delta.resourceId(), mutation);
-            if (mutation instanceof Mutation.Reversible && inverses.hasNext()) {
+            if (inverse != null) {
                 change.set(
                         "previous",
-                        describeMutation(delta.resourceId(), inverses.next())
-                                .remove(List.of("location", "slot_index", "key")));
+                        isWithheld.test(inverse)
+                                ? createChange("withheld")
+                                : describeMutation(delta.resourceId(), inverse)
+                                        .remove(List.of("location", "slot_index", "key")));
             }
             changes.add(change);
         }
         return changes;
     }
 
-    private static ObjectNode describeMutation(ResourceId id, Mutation mutation) {
+    static boolean isRemoval(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.SetCustomData set -> set.value().length == 0;
+            case Mutation.SetBlockData set -> set.value().length == 0;
+            case Mutation.SetEntityData set -> set.value().length == 0;
+            default -> false;
+        };
+    }
+
+    static ObjectNode describeMutation(ResourceId id, Mutation mutation) {
         return switch (mutation) {
             case Mutation.SetBlock set ->
                 createChange("block", id, set.blockIndex()).put("block_type", set.blockType());
@@ -144,6 +169,7 @@ public record AuditEntry(
                 createChange("travel_origin")
                         .put("location", origin.position().toString())
                         .put("unix_millis", origin.unixMillis());
+            case Mutation.ClearPlayerState _ -> createChange("erasure");
             case Mutation.RecordReply reply -> createChange("reply").put("size_bytes", reply.payload().length);
             case Mutation.RecordOutcome recorded ->
                 createChange("outcome")

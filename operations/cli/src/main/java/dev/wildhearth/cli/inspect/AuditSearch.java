@@ -4,7 +4,9 @@ import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.launcher.AdminSession;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One search of the audit trail. It holds the newest {@code limit} matches before a cursor in memory. */
+/** One search of the audit trail. It holds the newest {@code limit} matches before a cursor in memory, and omits erased players. */
 final class AuditSearch implements AuditScan.Listener {
     /**
      * The newest matches in log order.
@@ -35,6 +37,7 @@ final class AuditSearch implements AuditScan.Listener {
     private final int limit;
     private final Consumer<String> onProgress;
     private final PriorityQueue<Match> matches = new PriorityQueue<>(LOG_ORDER);
+    private ErasedPlayers erasedPlayers = ErasedPlayers.NONE;
     private long matchCount;
 
     /** {@code onProgress} receives a description after each page. */
@@ -48,13 +51,25 @@ final class AuditSearch implements AuditScan.Listener {
     Result findEntries(AdminSession session, AuditQuery query) {
         long endPosition =
                 Math.min(endCursor.position(), session.fetchLogStatus().position());
+        erasedPlayers = session.readErasedPlayers();
         AuditScan.Coverage coverage = session.getStoreClient()
                 .scanAuditTrail(query.withPositions(0, endPosition), this)
                 .join();
+        WithheldValues withheld = WithheldValues.findValues(
+                session,
+                erasedPlayers,
+                matches.stream()
+                        .map(Match::delta)
+                        .filter(delta -> !delta.cause().isErasure())
+                        .toList());
         return new Result(
                 matches.stream()
                         .sorted(LOG_ORDER)
-                        .map(match -> AuditEntry.of(match.cursor().position(), match.wallClockMillis(), match.delta()))
+                        .map(match -> AuditEntry.of(
+                                match.cursor().position(),
+                                match.wallClockMillis(),
+                                match.delta(),
+                                mutation -> withheld.withholdsValue(match.delta(), mutation)))
                         .toList(),
                 matchCount,
                 matchCount > limit ? matches.element().cursor().toString() : null,
@@ -68,7 +83,7 @@ final class AuditSearch implements AuditScan.Listener {
         int index = 0;
         for (ResourceDelta delta : record.decodeDeltas()) {
             var cursor = new AuditCursor(record.position(), partition, index++);
-            if (cursor.compareTo(endCursor) < 0) {
+            if (cursor.compareTo(endCursor) < 0 && isVisible(delta)) {
                 matchCount++;
                 matches.add(new Match(cursor, record.wallClockMillis(), delta));
             }
@@ -76,6 +91,13 @@ final class AuditSearch implements AuditScan.Listener {
                 matches.remove();
             }
         }
+    }
+
+    /** Of an erased player, only the erasure of the record remains. */
+    private boolean isVisible(ResourceDelta delta) {
+        return delta.cause().isErasure()
+                ? delta.resourceId().equals(ResourceId.ofPlayer(delta.cause().getAuthorId()))
+                : !erasedPlayers.hidesDelta(delta);
     }
 
     @Override

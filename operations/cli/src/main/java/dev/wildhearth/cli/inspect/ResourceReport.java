@@ -52,7 +52,8 @@ record ResourceReport(
 
     record BlockDataReport(String location, String key, byte[] value) {}
 
-    record PlayerDetails(@Nullable String location, long loginCount, long lastSequenceNumber) implements Details {}
+    record PlayerDetails(@Nullable String location, long loginCount, long lastSequenceNumber, boolean isErased)
+            implements Details {}
 
     /** {@code name} is null if the record does not exist. */
     record RecordDetails(@Nullable String name) implements Details {}
@@ -91,7 +92,8 @@ record ResourceReport(
                 new PlayerDetails(
                         player.getPosition().map(BlockPosition::toString).orElse(null),
                         player.hasLoggedIn() ? player.getEpoch() : 0,
-                        player.getLastSequenceNumber());
+                        player.getLastSequenceNumber(),
+                        player.isErased());
         };
         return new ResourceReport(
                 id.toString(),

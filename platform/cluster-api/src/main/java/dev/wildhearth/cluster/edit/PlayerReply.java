@@ -1,13 +1,16 @@
 package dev.wildhearth.cluster.edit;
 
 import dev.wildhearth.cluster.store.CommittedDelta;
+import dev.wildhearth.codec.Since;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockDefinition;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemDefinition;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.PluginData;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import java.util.Optional;
@@ -129,4 +132,14 @@ public sealed interface PlayerReply {
     /** The {@link PlayerRequest.SetBan} exceeds a limit, and has changed nothing. */
     @Tag(72)
     record BanRefused(long requestId, String reason) implements PlayerReply {}
+
+    /** The {@link PlayerRequest.Erase} is committed. Only a preview has {@code pluginData}. */
+    @Tag(73)
+    @Since(ErasedPlayers.CLUSTER_VERSION)
+    record Erased(long requestId, List<PluginData> pluginData) implements PlayerReply {}
+
+    /** A rule has failed, or the {@link PlayerRequest.Erase} exceeds a limit. It has changed nothing. */
+    @Tag(74)
+    @Since(ErasedPlayers.CLUSTER_VERSION)
+    record ErasureRefused(long requestId, String reason) implements PlayerReply {}
 }

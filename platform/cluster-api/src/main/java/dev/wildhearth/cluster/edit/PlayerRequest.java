@@ -5,6 +5,7 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.EntityState;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
@@ -110,4 +111,13 @@ public sealed interface PlayerRequest {
     @Tag(70)
     record SetBan(long requestId, long playerId, long expectedEpoch, Optional<Ban> ban, long startUnixMillis)
             implements PlayerRequest {}
+
+    /**
+     * An administrator's erasure of a player. It is final and idempotent, so a delayed copy is harmless.
+     *
+     * @param isPreview whether to change nothing, and report what the erase rules would remove
+     */
+    @Tag(71)
+    @Since(ErasedPlayers.CLUSTER_VERSION)
+    record Erase(long requestId, long playerId, boolean isPreview) implements PlayerRequest {}
 }

@@ -1,5 +1,7 @@
 package dev.wildhearth.world.undo;
 
+import dev.wildhearth.codec.Since;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.ItemStack;
 
 /**
@@ -25,7 +27,10 @@ public record Conflict(Kind kind, Location location, ItemStack item, long itemCo
         /** The inverse of the edit exceeds a limit of an edit or of a resource. */
         TOO_LARGE,
         /** The items stay at the location, because what was given for them cannot return. */
-        NOT_REPAID
+        NOT_REPAID,
+        /** The reversal would write data to an erased player's record, or restore data that this player had replaced. */
+        @Since(ErasedPlayers.CLUSTER_VERSION)
+        PLAYER_ERASED
     }
 
     public static Conflict ofLocation(Kind kind, Location location) {

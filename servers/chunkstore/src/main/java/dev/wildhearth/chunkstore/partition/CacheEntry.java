@@ -194,6 +194,9 @@ public final class CacheEntry extends EncodedState {
         Resource decoded = getMutableResource();
         decoded.apply(delta);
         if (appendedChanges != null) {
+            if (delta.cause().isErasure()) {
+                appendedChanges.requireRewrite();
+            }
             int offset = outline.getMutationOffset();
             appendedChanges.addDelta(
                     delta.resourceId(),

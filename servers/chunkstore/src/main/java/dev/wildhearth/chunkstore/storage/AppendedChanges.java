@@ -93,6 +93,11 @@ public final class AppendedChanges {
         }
     }
 
+    /** Makes the next flush rewrite the base rows, so that no row keeps a value that the deltas have replaced. */
+    public void requireRewrite() {
+        isRewriteDue = true;
+    }
+
     /** Removes the deltas to append, or returns nothing if the base rows must be rewritten. */
     public Optional<byte[]> drainDeltas() {
         Optional<byte[]> deltas = Optional.ofNullable(unflushedDeltas).map(ByteWriter::toByteArray);

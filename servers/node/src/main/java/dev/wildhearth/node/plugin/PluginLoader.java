@@ -3,6 +3,7 @@ package dev.wildhearth.node.plugin;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.api.EntityRule;
+import dev.wildhearth.api.EraseRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
@@ -182,6 +183,11 @@ public final class PluginLoader {
         @Override
         public void addLogoutRule(int ruleId, SessionRule rule) {
             registry.addLogoutRule(ruleId, new TimeLimitedSessionRule(rule, createGuard(ruleId)));
+        }
+
+        @Override
+        public void addEraseRule(int ruleId, EraseRule rule) {
+            registry.addEraseRule(ruleId, new TimeLimitedSessionRule(rule::onErase, createGuard(ruleId))::apply);
         }
 
         @Override

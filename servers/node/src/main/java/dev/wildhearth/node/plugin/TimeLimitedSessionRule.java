@@ -4,7 +4,7 @@ import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.SessionRule;
 import dev.wildhearth.engine.RuleCaller;
 
-/** Isolates every call of a plug-in's login or logout rule, like {@link TimeLimitedSpawnRule}. */
+/** Isolates every call of a plug-in's login, logout or erase rule, like {@link TimeLimitedSpawnRule}. */
 record TimeLimitedSessionRule(SessionRule rule, RuleGuard guard) implements SessionRule {
     @Override
     public void apply(ActionTransaction transaction) {

@@ -45,7 +45,9 @@ final class BanTask extends PlayerTask {
         PlayerRecord player = getPlayerRecord();
         long epoch = player.getEpoch();
         long nowMillis = getWorker().getWorldClock().getMillis();
-        Optional<Ban> newBan = request.ban().map(ban -> ban.withWorldEnd(request.startUnixMillis(), nowMillis));
+        Optional<Ban> newBan = request.ban()
+                .map(ban -> ban.withWorldEnd(request.startUnixMillis(), nowMillis))
+                .map(ban -> player.isErased() ? ban.withoutReason() : ban);
         Optional<Ban> activeBan = Ban.readFrom(player).filter(ban -> ban.isActiveAt(nowMillis));
         boolean wasBanned = activeBan.isPresent();
         // A kick must not replace an active ban.

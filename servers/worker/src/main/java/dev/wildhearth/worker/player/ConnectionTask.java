@@ -272,6 +272,9 @@ final class ConnectionTask extends PlayerTask {
 
     /** A kick refuses only the client that it disconnected. A record without an epoch has had no kick. */
     private Optional<Ban> findApplicableBan(PlayerRequest.Login login, PlayerRecord player) {
+        if (player.isErased()) {
+            return Optional.of(Ban.ERASED);
+        }
         boolean wasKicked = login.isResume() && player.getEpoch() > 0 && player.getClientId() == Ban.NO_CLIENT_ID;
         long worldMillis = getWorker().getWorldClock().getMillis();
         return Ban.readFrom(player)

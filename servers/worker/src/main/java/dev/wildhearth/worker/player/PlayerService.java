@@ -122,6 +122,9 @@ public final class PlayerService {
                     router.isHot(edit.anchorChunk()));
             return new ActionTask(taskContext, admission, accounting, action, gateway);
         }
+        if (request instanceof PlayerRequest.Erase erase) {
+            return new ErasureTask(taskContext, rules, erase, gateway);
+        }
         if (request instanceof PlayerRequest.SetBan ban) {
             return new BanTask(taskContext, ban, gateway);
         }

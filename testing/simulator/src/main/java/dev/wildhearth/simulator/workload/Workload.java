@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -46,6 +47,8 @@ public final class Workload {
 
     private final Map<PlayerClient, PredictedView> predictedViews = new LinkedHashMap<>();
     private final SimulatedChunkCache chunkCache = new SimulatedChunkCache();
+    private final Set<Long> erasableIds = new HashSet<>();
+    private final Set<Long> erasedIds = new HashSet<>();
     private boolean isStopped;
     private boolean isPaused;
     private int stepCount;
@@ -91,6 +94,20 @@ public final class Workload {
         isPaused = newIsPaused;
     }
 
+    public List<Long> getPlayerIds() {
+        return playerIds;
+    }
+
+    /** Makes a ban the expected end of the player's clients. They keep logging in. */
+    public void expectErasure(long playerId) {
+        erasableIds.add(playerId);
+    }
+
+    /** Starts no further client of the player, and makes {@link #checkProgress} require that none remains. */
+    public void confirmErasure(long playerId) {
+        erasedIds.add(playerId);
+    }
+
     public void stopPlayers() {
         isStopped = true;
     }
@@ -115,7 +132,7 @@ public final class Workload {
                         }
                     }
                     return savedClients.containsAll(clients)
-                            && clients.size() == playerIds.size()
+                            && clients.size() == playerIds.size() - erasedIds.size()
                             && clients.stream()
                                     .allMatch(client -> client.getSdk().isConnected());
                 },
@@ -213,6 +230,7 @@ public final class Workload {
     private void replaceClosedClients() {
         clients.removeIf(PlayerClient::isClosed);
         playerIds.stream()
+                .filter(playerId -> !erasedIds.contains(playerId))
                 .filter(playerId -> clients.stream().noneMatch(client -> client.getPlayerId() == playerId))
                 .forEach(this::startClient);
     }
@@ -237,7 +255,8 @@ public final class Workload {
         } else {
             client = new PlayerClient(cluster, history, playerId, settings, followsRedirects);
         }
-        entities.ifPresent(workload -> client.expectBan(() -> workload.wasBanned(playerId)));
+        client.expectBan(() -> erasableIds.contains(playerId)
+                || entities.filter(workload -> workload.wasBanned(playerId)).isPresent());
         choices.drawSubset(Town.CHESTS).forEach(client.getSdk()::openContainer);
         clients.add(client);
     }

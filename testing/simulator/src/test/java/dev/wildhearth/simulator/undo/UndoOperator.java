@@ -8,6 +8,7 @@ import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
@@ -47,19 +48,27 @@ public final class UndoOperator {
 
     /** Runs {@code action} once, after the command has begun to read the later changes of the selected edits. */
     public UndoReport revertEditsAround(UndoSelection selection, Runnable action) {
-        var hasTraced = new AtomicBoolean();
+        return revertEditsAround(selection, UndoProgress.Phase.TRACING, action);
+    }
+
+    /** Runs {@code action} once, after the command has begun {@code phase}. */
+    public UndoReport revertEditsAround(UndoSelection selection, UndoProgress.Phase phase, Runnable action) {
+        var hasBegun = new AtomicBoolean();
         beforeWait = () -> {
-            if (hasTraced.get()) {
+            if (hasBegun.get()) {
                 beforeWait = () -> {};
                 action.run();
             }
         };
-        return undo.revertEdits(
-                selection, progress -> hasTraced.compareAndSet(false, progress.phase() == UndoProgress.Phase.TRACING));
+        return undo.revertEdits(selection, progress -> hasBegun.compareAndSet(false, progress.phase() == phase));
     }
 
     public UndoReport previewEdits(UndoSelection selection) {
         return undo.previewEdits(selection, _ -> {});
+    }
+
+    public ErasedPlayers readErasedPlayers() {
+        return clients.readErasedPlayers();
     }
 
     public Resource readResource(ResourceId resourceId) {

@@ -103,7 +103,7 @@ class BackupIT {
         Path target = root.resolve("target");
         CommandResult.runCommand(
                         target,
-                        "backup restore --chunk-stores 4 " + TestClusters.LAYOUT_OPTIONS,
+                        "backup restore --no-later-erasures --chunk-stores 4 " + TestClusters.LAYOUT_OPTIONS,
                         root.resolve("backup"))
                 .assertSuccess();
         try (var cluster = new RunningCluster(target)) {
