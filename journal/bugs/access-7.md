@@ -61,7 +61,23 @@ all addresses again. Before a handshake the gateway knows only the address, so o
 **Tests.** `WebSocketServerTest.startsHandshakeBeforeBacklogOfAnotherAddress` and `upgradesConnectionBehindBacklogOfSameAddressAboveSocketLimit`,
 which failed before the second fix; `HandshakeSchedulerTest` and `AcceptThrottleTest`.
 
-## Storage totals: unchanged
+## Floods through a proxy: fixed with the PROXY protocol
+
+`ProxyHeaders` reads a header from each connection of `gateway.proxy_addresses`, with Netty's decoder, before the socket is queued under the client's address.
+Through HAProxy 2.6, one address kept 4,000 handshakes unfinished for 12 s, while another made WebSocket upgrades. The runs alternated, at a load average of 170.
+
+| HAProxy sends | Failed upgrades, two runs | Median of the others, ms |
+|---|---|---|
+| No header | 38 of 55; 30 of 52 | 51; 61 |
+| Version 2 | 0 of 48; 0 of 46 | 51; 56 |
+
+An optional header would let operators switch without a step per gateway, but a proxy that sends none would forward a client's forged one. So it is required.
+
+**Cost.** One read takes the header with up to 2 KiB of the ClientHello, which a queued socket keeps. A flood beyond the queue still delays all addresses.
+
+**Tests.** `WebSocketServerTest.takesSourceAddressFromProxyHeader`, `startsHandshakeBeforeBacklogOfAnotherClientOfTheProxy`, and three cases of refused connections.
+
+## Storage totals: open
 
 One account without permissions ran each workload for 60 s.
 
@@ -74,6 +90,10 @@ The first extrapolates to 0.5 GB of writes and 17 MB of compressed world data a 
 rules store only in chunks and player records, whose sizes are bounded. So this did not threaten the service.
 A plug-in that stores whatever a player sends is bounded only by the edit cost: 100 KiB/s, or 8.8 GB a day by calculation.
 A total would need an owner for each stored byte, which is a new feature and a new format.
+
+A counter of each player's net growth needs no owner, but is not built. Data that another player or a machine deletes, such as a settled auction, would never be refunded,
+so every finite default would at last reject an honest player of a released plug-in. It therefore needs an operator's reset and an upgrade step, and a counter per area for machines.
+`StorageQuotaTest` is the expected failure.
 
 ## Altered backups: fixed
 

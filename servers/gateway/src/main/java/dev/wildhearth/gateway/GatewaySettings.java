@@ -6,6 +6,7 @@ import dev.wildhearth.gateway.routing.RoutingMode;
 import dev.wildhearth.gateway.view.ViewSettings;
 import dev.wildhearth.runtime.config.Ranges;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * A gateway's configuration; see docs/gateway.md.
@@ -18,6 +19,7 @@ import java.time.Duration;
  * @param maxEditsPerSecond per player; further edits get the outcome {@code RETRY}
  * @param maxRequestsPerSecond per player, in addition to edits; a client that exceeds it is disconnected
  * @param shedLoad whether players leave a congested gateway, and whether any are disconnected to move them
+ * @param proxyAddresses the addresses and networks whose connections begin with a header of the PROXY protocol
  */
 public record GatewaySettings(
         int ioThreadCount,
@@ -33,6 +35,7 @@ public record GatewaySettings(
         int maxSpeedBlocksPerSecond,
         boolean shedLoad,
         RedirectMode redirects,
+        List<String> proxyAddresses,
         ViewSettings views,
         PresenceSettings presence) {
     public static final GatewaySettings DEFAULTS = new GatewaySettings(
@@ -49,6 +52,7 @@ public record GatewaySettings(
             20,
             true,
             RedirectMode.DIRECT,
+            List.of(),
             ViewSettings.DEFAULTS,
             PresenceSettings.DEFAULTS);
 
@@ -63,6 +67,11 @@ public record GatewaySettings(
         Ranges.requireAtLeast("max_edits_per_second", maxEditsPerSecond, 1);
         Ranges.requireAtLeast("max_requests_per_second", maxRequestsPerSecond, 1);
         Ranges.requireRange("max_speed_blocks_per_second", maxSpeedBlocksPerSecond, 1, 100_000);
+        var _ = parseProxyAddresses(proxyAddresses);
+    }
+
+    public List<AddressRange> listProxyRanges() {
+        return parseProxyAddresses(proxyAddresses);
     }
 
     public GatewaySettings withMaxConnections(int count) {
@@ -71,6 +80,12 @@ public record GatewaySettings(
 
     public GatewaySettings withMaxAdmissionDelay(Duration delay) {
         return withAdmission(maxConnections, delay);
+    }
+
+    private static List<AddressRange> parseProxyAddresses(List<String> texts) {
+        return texts.stream()
+                .map(text -> AddressRange.parse("proxy_addresses", text))
+                .toList();
     }
 
     private GatewaySettings withAdmission(int newMaxConnections, Duration newMaxAdmissionDelay) {
@@ -88,6 +103,7 @@ public record GatewaySettings(
                 maxSpeedBlocksPerSecond,
                 shedLoad,
                 redirects,
+                proxyAddresses,
                 views,
                 presence);
     }

@@ -98,6 +98,7 @@ public final class WebSocketServer implements Closeable {
 
     private final Map<EventExecutor, HandshakeScheduler> schedulersByThread = new HashMap<>();
     private final AcceptThrottle acceptThrottle;
+    private final ProxyHeaders proxyHeaders;
     private int port;
 
     private WebSocketServer(
@@ -111,6 +112,7 @@ public final class WebSocketServer implements Closeable {
         this.sslContexts = sslContexts;
         this.acceptor = acceptor;
         acceptThrottle = new AcceptThrottle(limits.maxSocketCount(), MAX_QUEUED_HANDSHAKES);
+        proxyHeaders = new ProxyHeaders(settings.listProxyRanges(), settings.loginTimeout());
         // Output wakes a busy thread once per interval. Its own timer is later, so that it does not wake up twice.
         Duration maxPollInterval = settings.readInterval().multipliedBy(3).dividedBy(2);
         ioThreads = new MultiThreadIoEventLoopGroup(
@@ -183,7 +185,8 @@ public final class WebSocketServer implements Closeable {
                                 .maxMessagesPerRead(
                                         Epoll.isAvailable() ? ACCEPTS_PER_ITERATION : NIO_ACCEPTS_PER_ITERATION))
                 .handler(acceptThrottle)
-                .childHandler(createInitializer(this::enqueueChannel));
+                .childHandler(
+                        createInitializer(channel -> proxyHeaders.readHeader(channel, () -> enqueueChannel(channel))));
         if (Epoll.isAvailable()) {
             bootstrap.option(TCP_MAXSEG, MAX_SEGMENT_BYTES);
             bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
@@ -205,8 +208,7 @@ public final class WebSocketServer implements Closeable {
     }
 
     private static String formatSourceAddress(Channel channel) {
-        byte[] address =
-                ((InetSocketAddress) channel.remoteAddress()).getAddress().getAddress();
+        byte[] address = ProxyHeaders.getClientAddress(channel).getAddress();
         return HexFormat.of().formatHex(address, 0, Math.min(address.length, IPV6_PREFIX_BYTES));
     }
 
@@ -270,5 +272,6 @@ public final class WebSocketServer implements Closeable {
                 .schedule(
                         connection::closeUnlessUpgraded, settings.loginTimeout().toMillis(), TimeUnit.MILLISECONDS);
         var _ = channel.closeFuture().addListener(_ -> handshakeTimer.cancel(false));
+        ProxyHeaders.forwardEarlyInput(channel);
     }
 }

@@ -10,6 +10,7 @@ import dev.wildhearth.gateway.admission.HandshakeLimit;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.runtime.tls.Credential;
 import dev.wildhearth.runtime.tls.TlsContexts;
@@ -21,11 +22,13 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -39,6 +42,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -455,6 +459,131 @@ class WebSocketServerTest {
                 socket.close();
             }
         }
+    }
+
+    /** A proxy writes its header together with the client's first bytes, or in any number of parts. */
+    @ParameterizedTest
+    @CsvSource({
+        "PROXY TCP4 192.0.2.7 192.0.2.1 4000 443, false, c0000207",
+        "PROXY TCP4 192.0.2.7 192.0.2.1 4000 443, true, c0000207",
+        "PROXY TCP6 2001:db8:0:5::7 2001:db8::1 4000 443, false, 20010db800000005",
+        "PROXY UNKNOWN, false, 7f000001",
+        "2111000cc0000207c00002010fa001bb, false, c0000207",
+        "2111000cc0000207c00002010fa001bb, true, c0000207",
+        "21110012c0000207c00002010fa001bb040003000000, false, c0000207",
+        "20000000, false, 7f000001"
+    })
+    void takesSourceAddressFromProxyHeader(String header, boolean isSplit, String expectedAddress) throws Exception {
+        restartBehindProxy("127.0.0.0/30", "10s");
+        try (Socket socket = sendUpgradeRequest(connectThroughProxy(encodeProxyHeader(header), isSplit))) {
+            readUpgradeResponse(socket);
+            sendSeparateRecords(socket, "82810000000001");
+            socket.getOutputStream().flush();
+
+            assertThat(readMessage(socket)).isEqualTo("01");
+            assertThat(openedConnections.take().getSourceAddress()).isEqualTo(expectedAddress);
+        }
+    }
+
+    @Test
+    void acceptsProxyHeaderOnlyFromConfiguredAddress() throws Exception {
+        restartBehindProxy("127.0.0.2", "10s");
+        byte[] header = encodeProxyHeader("PROXY TCP4 192.0.2.7 192.0.2.1 4000 443");
+
+        try (Socket socket = connectThroughProxy(header, false)) {
+            assertThatThrownBy(() -> sendUpgradeRequest(socket)).isInstanceOf(IOException.class);
+        }
+        try (Socket socket = sendUpgradeRequest()) {
+            readUpgradeResponse(socket);
+            assertThat(openedConnections.take().getSourceAddress()).isEqualTo("7f000001");
+        }
+    }
+
+    @Test
+    void closesProxyConnectionWithoutHeader() throws Exception {
+        restartBehindProxy("127.0.0.1", "10m");
+
+        assertThatThrownBy(this::sendUpgradeRequest)
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(SocketTimeoutException.class);
+    }
+
+    @Test
+    void closesProxyConnectionWithIncompleteHeaderAtLoginTimeout() throws Exception {
+        restartBehindProxy("127.0.0.1", "1s");
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream().write("PROXY TCP4 192.0.2.7".getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    /** Under one address, the newest sockets would go first, so the login is in the middle of the backlog. */
+    @Test
+    void startsHandshakeBeforeBacklogOfAnotherClientOfTheProxy() throws Exception {
+        restartBehindProxy("127.0.0.1", "10m");
+        int backlogCount = 1000;
+        var startedCount = new AtomicInteger();
+        onHandshakeStart = () -> {
+            startedCount.incrementAndGet();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(40));
+        };
+        var sockets = new ArrayList<Socket>();
+        try {
+            while (sockets.size() < backlogCount) {
+                int clientNumber = sockets.size() == backlogCount / 2 ? 7 : 8;
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+                sockets.getLast()
+                        .getOutputStream()
+                        .write(encodeProxyHeader("PROXY TCP4 192.0.2.%d 192.0.2.1 4000 443".formatted(clientNumber)));
+            }
+
+            readUpgradeResponse(sendUpgradeRequest(sockets.get(backlogCount / 2)));
+
+            assertThat(startedCount).hasValueLessThan(backlogCount * 2 / 5);
+        } finally {
+            onHandshakeStart = () -> {};
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private void restartBehindProxy(String proxyAddress, String loginTimeout) throws IOException {
+        server.close();
+        server = startServer(ClusterConfig.create(Path.of("cluster.yaml"), 1, List.of())
+                .withField("gateway.proxy_addresses", "[%s]".formatted(proxyAddress))
+                .withField("gateway.login_timeout", loginTimeout)
+                .getSettings("gateway", GatewaySettings.DEFAULTS));
+    }
+
+    /** {@code header} is a line of version 1, or in hexadecimal what follows the signature of version 2. */
+    private static byte[] encodeProxyHeader(String header) {
+        return header.startsWith("PROXY")
+                ? (header + "\r\n").getBytes(StandardCharsets.US_ASCII)
+                : HexFormat.of().parseHex("0d0a0d0a000d0a515549540a" + header);
+    }
+
+    /** The socket writes {@code header} with its first output, or in two parts before it if {@code isSplit}. */
+    private Socket connectThroughProxy(byte[] header, boolean isSplit) throws Exception {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort()) {
+            private final OutputStream output = new BufferedOutputStream(super.getOutputStream());
+
+            @Override
+            public OutputStream getOutputStream() {
+                return output;
+            }
+        };
+        socket.setTcpNoDelay(true);
+        for (byte[] part : List.of(Arrays.copyOf(header, 14), Arrays.copyOfRange(header, 14, header.length))) {
+            socket.getOutputStream().write(part);
+            if (isSplit) {
+                socket.getOutputStream().flush();
+                Thread.sleep(READ_SEPARATION_MILLIS);
+            }
+        }
+        return socket;
     }
 
     private WebSocketServer startServer(GatewaySettings settings) throws IOException {

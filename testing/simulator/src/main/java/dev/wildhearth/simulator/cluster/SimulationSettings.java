@@ -216,6 +216,7 @@ public record SimulationSettings(
                 defaults.maxSpeedBlocksPerSecond(),
                 defaults.shedLoad(),
                 RedirectMode.DIRECT,
+                defaults.proxyAddresses(),
                 defaults.views(),
                 defaults.presence());
     }
