@@ -28,6 +28,7 @@
     <module>operations/launcher</module>
     <module>operations/backup</module>
     <module>operations/undo</module>
+    <module>operations/schematic</module>
     <module>operations/console</module>
     <module>operations/cli</module>
     <module>testing/test-support</module>
@@ -122,6 +123,11 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>net.kyori</groupId>
+        <artifactId>adventure-nbt</artifactId>
+        <version>4.26.1</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

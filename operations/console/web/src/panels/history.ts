@@ -10,6 +10,7 @@ interface Entry {
   authorId: string;
   isMachine: boolean;
   isUndo: boolean;
+  isImport: boolean;
   blockCount: number;
   blockTypes: number[];
   items: { type: number; count: number }[];
@@ -51,12 +52,13 @@ export async function showHistory(column: Point, shownEntries: Entry[] = []): Pr
 function createRow(entry: Entry): HTMLElement {
   const types = entry.blockTypes.map((type) => (type === AIR ? "Air" : getMaterialName(type))).join(", ");
   const changes = [
+    entry.isImport && "imported blocks",
     entry.blockCount > 0 && `${entry.blockCount} × ${types}`,
     ...entry.items.map(({ type, count }) => `${Math.abs(count)} ${getMaterialName(type)} ${count > 0 ? "in" : "out"}`),
   ]
     .filter(Boolean)
     .join(", ");
-  const source = entry.isUndo ? " by an undo" : entry.isMachine ? " by a machine" : "";
+  const source = entry.isUndo ? " by an undo" : entry.isMachine && !entry.isImport ? " by a machine" : "";
   const author = createElement("button", "trailing", entry.authorId);
   author.hidden = entry.authorId === "0";
   author.addEventListener("click", () => selectPlayer(entry.authorId));

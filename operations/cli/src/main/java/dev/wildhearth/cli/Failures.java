@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.schematic.SchematicException;
 import dev.wildhearth.undo.UndoException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,8 +23,11 @@ public final class Failures {
         switch (failure) {
             case CompletionException _, ExecutionException _
             when cause != null -> reportFailure(requireNonNull(cause), errorOutput);
-            case ConfigurationException _, ClusterException _, UndoException _, UncheckedIOException _ ->
-                errorOutput.println("error: " + failure.getMessage());
+            case ConfigurationException _,
+                    ClusterException _,
+                    UndoException _,
+                    SchematicException _,
+                    UncheckedIOException _ -> errorOutput.println("error: " + failure.getMessage());
             case LinkageError _
             when isNativeLibraryFailure(failure) ->
                 errorOutput.printf(

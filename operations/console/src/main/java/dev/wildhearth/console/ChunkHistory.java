@@ -23,6 +23,7 @@ record ChunkHistory(StoreAdminClient stores) {
             String authorId,
             boolean isMachine,
             boolean isUndo,
+            boolean isImport,
             int blockCount,
             List<Integer> blockTypes,
             List<ItemChange> items) {}
@@ -75,6 +76,7 @@ record ChunkHistory(StoreAdminClient stores) {
                 Long.toString(cause.getAuthorId()),
                 cause.playerId() == 0,
                 cause.ruleId() == ResourceDelta.Cause.UNDO_RULE_ID,
+                cause.isImport(),
                 blockTypes.size(),
                 blockTypes.stream().distinct().limit(MAX_BLOCK_TYPE_COUNT).toList(),
                 listItemChanges(mutations, inverses));

@@ -79,9 +79,11 @@ final class EditFinder {
     /** A stored delta that sets no entity's version only moves entities. */
     private boolean hasRevertedMutation(ResourceDelta delta) {
         boolean changesEntity = delta.resourceId().isEntity() || EntityDeltas.hasVersions(delta);
-        return delta.mutations().stream()
-                .anyMatch(mutation -> selection.revertsMutation(mutation)
-                        && (changesEntity || !EntityMutations.concernsEntity(mutation)));
+        // An import is selected only to be reported.
+        return delta.findReplacedBlocks().isPresent()
+                || delta.mutations().stream()
+                        .anyMatch(mutation -> selection.revertsMutation(mutation)
+                                && (changesEntity || !EntityMutations.concernsEntity(mutation)));
     }
 
     private void addDelta(EditId editId, ResourceDelta delta) {

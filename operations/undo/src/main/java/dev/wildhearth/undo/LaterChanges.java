@@ -1,5 +1,6 @@
 package dev.wildhearth.undo;
 
+import dev.wildhearth.world.ChunkBox;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -12,8 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -28,6 +31,9 @@ final class LaterChanges {
 
     /** By entity: the last version that was read. */
     private final Map<ResourceId, Long> readVersions = new HashMap<>();
+
+    /** By chunk and version: the box that an import has written. */
+    private final Map<ResourceId, NavigableMap<Long, ChunkBox>> importedBoxes = new HashMap<>();
 
     private final Set<Location> locations = new HashSet<>();
     private final UndoSelection selection;
@@ -64,6 +70,10 @@ final class LaterChanges {
 
     /** Adds the writes of {@code delta} that no undo has reverted. */
     void addDelta(EditId editId, ResourceDelta delta) {
+        delta.findReplacedBlocks()
+                .ifPresent(blocks -> importedBoxes
+                        .computeIfAbsent(delta.resourceId(), _ -> new TreeMap<>())
+                        .put(delta.version(), blocks.box()));
         Predicate<Mutation> isRelevant = mutation -> mutation instanceof Mutation.Reversible reversible
                 && !(mutation instanceof Mutation.SetSlot)
                 && selection.revertsMutation(mutation)
@@ -115,15 +125,28 @@ final class LaterChanges {
                             .add(new EditEffect.ItemChange(
                                     holding,
                                     slots,
-                                    containerReplacementVersions.getOrDefault(holding.getLocation(), 0L)
-                                            > delta.version(),
+                                    isReplacedAfter(holding.getLocation(), delta.version()),
                                     0,
                                     List.of())));
         }
         return effect;
     }
 
+    private boolean isReplacedAfter(Location container, long version) {
+        return containerReplacementVersions.getOrDefault(container, 0L) > version
+                || isImportedAfter(container, version);
+    }
+
+    private boolean isImportedAfter(Location location, long version) {
+        NavigableMap<Long, ChunkBox> boxes = importedBoxes.get(location.resourceId());
+        return boxes != null
+                && location.dataKey().isEmpty()
+                && boxes.tailMap(version, false).values().stream().anyMatch(box -> box.contains(location.blockIndex()));
+    }
+
     private boolean isWrittenAfter(Location location, long version) {
-        return location.streamWithRecordName().anyMatch(written -> writeVersions.getOrDefault(written, 0L) > version);
+        return isImportedAfter(location, version)
+                || location.streamWithRecordName()
+                        .anyMatch(written -> writeVersions.getOrDefault(written, 0L) > version);
     }
 }

@@ -110,7 +110,8 @@ final class PreviewWorld implements UndoTarget, Environment {
         for (long version = resource.getVersion(); deltasByVersion.containsKey(version); version--) {
             ResourceDelta delta = deltasByVersion.get(version);
             List<Mutation.Reversible> inverses = delta.decodeInverses();
-            if (inverses.size() < delta.listReversibleMutations().size()) {
+            if (delta.cause().isImport()
+                    || inverses.size() < delta.listReversibleMutations().size()) {
                 return;
             }
             inverses.reversed().forEach(resource::apply);

@@ -46,8 +46,9 @@ record RecordedEdit(EditId id, SortedMap<ResourceId, ResourceDelta> deltas) {
         entityDeltas.forEach(delta -> deltas.put(delta.resourceId(), delta));
     }
 
+    /** An import records no old blocks. */
     boolean hasOldValues() {
-        return deltas.values().stream().anyMatch(delta -> delta.oldValues().length > 0);
+        return !getCause().isImport() && deltas.values().stream().anyMatch(delta -> delta.oldValues().length > 0);
     }
 
     /** Returns the version of {@code resourceId} after the edit. */

@@ -261,7 +261,7 @@ final class TransferLog {
         DeltaEffects.computeEffects(delta, Mutation.SetContainer.class::isInstance)
                 .locations()
                 .forEach((location, values) -> {
-                    if (new LocationChange(location, values, false).replacesContainer()
+                    if ((delta.cause().isImport() || new LocationChange(location, values, false).replacesContainer())
                             && journal.keepsLocation(editId, location)) {
                         containerReplacementVersions.put(location, delta.version());
                     }

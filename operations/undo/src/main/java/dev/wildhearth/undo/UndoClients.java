@@ -107,7 +107,7 @@ public final class UndoClients implements UndoTarget {
     }
 
     /** Returns the blocks and items of the deployed game. */
-    GameContent fetchContent() {
+    public GameContent fetchContent() {
         return awaitResult(callOnLoop(stepSender::fetchContent));
     }
 

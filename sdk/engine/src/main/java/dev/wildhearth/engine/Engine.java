@@ -182,7 +182,7 @@ public final class Engine {
         try {
             edit.applyRule(workingSet);
             if (!workingSet.isIncomplete()) {
-                if (rules.hasBlockRules()) {
+                if (rules.hasBlockRules() && workingSet.notifiesBlocks) {
                     new BlockEvents(workingSet).notifyBlocks();
                 }
                 // An undo step settles each installation as it restores it.
@@ -230,7 +230,7 @@ public final class Engine {
                 && !edit.getResources().getOwnResourceId().equals(workingSet.getMissingResourceId());
     }
 
-    private PreparedEdit prepareEdit(
+    PreparedEdit prepareEdit(
             ResourceId ownResourceId, long payerId, Function<ResourceSet, Consumer<WorkingSet>> ruleBinder) {
         try {
             var resources = new ResourceSet(world, ownResourceId);

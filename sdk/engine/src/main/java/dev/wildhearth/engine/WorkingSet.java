@@ -70,6 +70,9 @@ final class WorkingSet {
     /** The length of the undo log that interceptors have seen. A login has several rules. */
     int interceptedCount;
 
+    /** Whether the run's changes schedule the rules of their blocks and of the neighbors. */
+    boolean notifiesBlocks = true;
+
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
     private final List<UndoEntry> undoLog = new ArrayList<>(4);

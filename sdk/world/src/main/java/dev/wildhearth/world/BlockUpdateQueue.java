@@ -51,7 +51,7 @@ public final class BlockUpdateQueue {
                 .toList();
     }
 
-    List<SetBlockUpdate> listUpdates() {
+    public List<SetBlockUpdate> listUpdates() {
         return isEmpty() ? List.of() : listDueUpdates(Long.MAX_VALUE, Integer.MAX_VALUE);
     }
 

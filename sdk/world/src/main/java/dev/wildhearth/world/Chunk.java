@@ -83,7 +83,7 @@ public final class Chunk extends Resource {
     public void applyBlockChanges(ResourceDelta delta) {
         version = delta.version();
         for (Mutation mutation : delta.mutations()) {
-            if (mutation instanceof SetBlock) {
+            if (mutation instanceof SetBlock || mutation instanceof Mutation.ReplaceBlocks) {
                 apply(mutation);
                 blockVersion = version;
             }
@@ -191,6 +191,10 @@ public final class Chunk extends Resource {
             case Mutation.RecordInstallation(int blockIndex, long playerId) ->
                 setInstallation(new ContainerInstallation(blockIndex, version + 1, playerId));
             case Mutation.OfEntity change -> applyEntityMutation(change);
+            case Mutation.ReplaceBlocks replacement -> {
+                terrain = Terrain.wrap(replacement.terrain());
+                blockChanges = null;
+            }
             default -> super.apply(mutation);
         }
     }
@@ -199,7 +203,7 @@ public final class Chunk extends Resource {
     public void advanceVersion(List<Mutation> appliedMutations) {
         super.advanceVersion(appliedMutations);
         for (Mutation mutation : appliedMutations) {
-            if (mutation instanceof SetBlock) {
+            if (mutation instanceof SetBlock || mutation instanceof Mutation.ReplaceBlocks) {
                 blockVersion = version;
             } else if (machineTicks != null
                     && mutation instanceof SetMachine set

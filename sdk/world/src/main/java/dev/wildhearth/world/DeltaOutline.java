@@ -22,6 +22,7 @@ public final class DeltaOutline {
 
     private boolean isSimple;
     private boolean setsCustomData;
+    private boolean replacesBlocks;
     private int blockCount;
     private long sequenceNumber;
 
@@ -114,6 +115,11 @@ public final class DeltaOutline {
         return setsCustomData;
     }
 
+    /** Returns whether the delta advances the block version. */
+    public boolean changesBlocks() {
+        return blockCount > 0 || replacesBlocks;
+    }
+
     /** Returns the number of {@link Mutation.SetBlock}s. */
     public int getBlockCount() {
         return blockCount;
@@ -160,6 +166,10 @@ public final class DeltaOutline {
                 switch (MutationCodec.readAfterTag(tag, reader)) {
                     case Mutation.SetCustomData _ -> setsCustomData = true;
                     case Mutation.SetPosition _, Mutation.RecordReply _ -> isSimple &= id.isPlayer();
+                    case Mutation.ReplaceBlocks _ -> {
+                        replacesBlocks = true;
+                        isSimple = false;
+                    }
                     default -> isSimple = false;
                 }
             }

@@ -94,6 +94,14 @@ public sealed interface Mutation {
     @Since(ErasedPlayers.CLUSTER_VERSION)
     record ClearPlayerState() implements Mutation {}
 
+    /**
+     * Gives a chunk a new {@link Terrain} without block changes. Only the blocks in {@code box} are written, and the others
+     * keep their types. Like {@link SetBlock}, it advances the block version.
+     */
+    @Tag(36)
+    @Since(2)
+    record ReplaceBlocks(ChunkBox box, byte[] terrain) implements Mutation {}
+
     /** A change to a chunk's {@link EntityTable}. */
     @Since(EntityState.CLUSTER_VERSION)
     sealed interface OfEntity extends Reversible {}

@@ -2,6 +2,7 @@ package dev.wildhearth.world;
 
 import dev.wildhearth.codec.Codec;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One edit's change to one resource.
@@ -37,6 +38,9 @@ public record ResourceDelta(
         /** The edit that erases the player {@code machineOwnerId}. It has no old values of custom, block or entity data. */
         public static final int ERASURE_RULE_ID = 996;
 
+        /** The import of one chunk. It counts as a machine step, so it displaces no player's edit from the audit trail. */
+        public static final int IMPORT_RULE_ID = 997;
+
         public Cause(long playerId, long sequenceNumber, int ruleId, int deltaCount) {
             this(playerId, sequenceNumber, ruleId, deltaCount, 0);
         }
@@ -54,6 +58,10 @@ public record ResourceDelta(
             return playerId == 0 && ruleId == ERASURE_RULE_ID;
         }
 
+        public boolean isImport() {
+            return playerId == 0 && ruleId == IMPORT_RULE_ID;
+        }
+
         public boolean isMachineStep() {
             return isMachineStep(playerId, ruleId);
         }
@@ -67,6 +75,16 @@ public record ResourceDelta(
     public ResourceDelta(
             ResourceId resourceId, long version, FencingToken token, Cause cause, List<Mutation> mutations) {
         this(resourceId, version, token, cause, mutations, OldValues.NONE);
+    }
+
+    /** Returns the new blocks of a chunk that an import has changed. */
+    public Optional<Mutation.ReplaceBlocks> findReplacedBlocks() {
+        for (int index = 0; index < mutations.size(); index++) {
+            if (mutations.get(index) instanceof Mutation.ReplaceBlocks replacement) {
+                return Optional.of(replacement);
+            }
+        }
+        return Optional.empty();
     }
 
     public List<Mutation.Reversible> listReversibleMutations() {

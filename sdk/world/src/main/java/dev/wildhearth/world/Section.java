@@ -165,6 +165,12 @@ final class Section {
         }
     }
 
+    void readBlockTypes(int[] blockTypes) {
+        for (int index = 0; index < BLOCK_COUNT; index++) {
+            blockTypes[index] = getBlock(index);
+        }
+    }
+
     int getBlock(int index) {
         return palette.length == 0
                 ? (blocks[2 * index] & 0xFF) | ((blocks[2 * index + 1] & 0xFF) << 8)

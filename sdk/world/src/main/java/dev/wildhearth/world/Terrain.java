@@ -7,6 +7,7 @@ import dev.wildhearth.world.Mutation.SetBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * the bottom up, where length 0 means air. Sections are decoded on first use. Not thread-safe.
  */
 public final class Terrain {
-    static final int SECTION_COUNT = 16;
+    public static final int SECTION_COUNT = 16;
+    public static final int SECTION_BLOCK_COUNT = Section.BLOCK_COUNT;
+
+    private static final int[] AIR_BLOCK_TYPES = new int[SECTION_BLOCK_COUNT];
 
     private static final ThreadLocal<ByteWriter> MERGE_BUFFER = ThreadLocal.withInitial(ByteWriter::new);
 
@@ -32,6 +36,11 @@ public final class Terrain {
     /** Wraps {@code encoding} without copying it. If it is malformed, reading blocks throws {@code DecodingException}. */
     public static Terrain wrap(byte[] encoding) {
         return new Terrain(encoding);
+    }
+
+    /** {@code sectionReader} returns the block types of each section in turn, and may reuse its array. */
+    public static Terrain ofSections(IntFunction<int[]> sectionReader) {
+        return ofEncodedSections(sectionIndex -> encodeSection(sectionReader.apply(sectionIndex)));
     }
 
     static Terrain ofEncodedSections(IntFunction<byte[]> sectionEncoder) {
@@ -61,6 +70,44 @@ public final class Terrain {
 
     public int getBlock(int blockIndex) {
         return getSection(blockIndex / Section.BLOCK_COUNT).getBlock(blockIndex % Section.BLOCK_COUNT);
+    }
+
+    /** Stores the types of one section in {@code blockTypes}. Unlike {@link #getBlock}, it keeps no decoded copy. */
+    public void readSection(int sectionIndex, int[] blockTypes) {
+        byte[] encodedSection = readEncodedSection(sectionIndex);
+        if (encodedSection.length == 0) {
+            Arrays.fill(blockTypes, NaturalBlocks.AIR);
+        } else {
+            Section.decode(encodedSection).readBlockTypes(blockTypes);
+        }
+    }
+
+    /**
+     * Returns a terrain with the blocks of {@code source} in {@code box}, and elsewhere with these after {@code
+     * blockChanges}. Only the sections that the box covers in part, or that have changes, are compressed again.
+     */
+    public Terrain withBox(int[] blockChanges, ChunkBox box, Terrain source) {
+        Terrain base = blockChanges.length == 0 || box.equals(ChunkBox.WHOLE_CHUNK) ? this : withChanges(blockChanges);
+        return ofEncodedSections(sectionIndex -> {
+            int firstIndex = sectionIndex * SECTION_BLOCK_COUNT;
+            int lastIndex = firstIndex + SECTION_BLOCK_COUNT - 1;
+            if (box.contains(firstIndex) && box.contains(lastIndex)) {
+                return source.readEncodedSection(sectionIndex);
+            }
+            if (box.maxBlockIndex() < firstIndex || box.minBlockIndex() > lastIndex) {
+                return base.readEncodedSection(sectionIndex);
+            }
+            int[] blockTypes = new int[SECTION_BLOCK_COUNT];
+            int[] sourceTypes = new int[SECTION_BLOCK_COUNT];
+            base.readSection(sectionIndex, blockTypes);
+            source.readSection(sectionIndex, sourceTypes);
+            for (int index = 0; index < SECTION_BLOCK_COUNT; index++) {
+                if (box.contains(firstIndex + index)) {
+                    blockTypes[index] = sourceTypes[index];
+                }
+            }
+            return encodeSection(blockTypes);
+        });
     }
 
     /** Returns a terrain with {@code blockChanges} applied. Only the sections that they touch are compressed again. */
@@ -123,6 +170,12 @@ public final class Terrain {
 
     public long estimateHeapBytes() {
         return encoding.length + (long) decodedSectionCount * Section.BLOCK_COUNT;
+    }
+
+    private static byte[] encodeSection(int[] blockTypes) {
+        return Arrays.equals(blockTypes, AIR_BLOCK_TYPES)
+                ? new byte[0]
+                : Section.ofBlockTypes(blockTypes).encode();
     }
 
     private Section getSection(int sectionIndex) {

@@ -18,7 +18,6 @@ public final class TerrainGenerator {
     private static final int MIN_SURFACE_HEIGHT = 160;
     private static final int SNOW_HEIGHT = 193;
     private static final int NOISE_BITS = 12;
-    private static final int[] AIR_SECTION = new int[Section.BLOCK_COUNT];
 
     /** The highest block of a column that is not air. The built-in terrain's trees do not count, nor its water's depth. */
     public record ColumnTop(int y, int blockType) {}
@@ -44,13 +43,8 @@ public final class TerrainGenerator {
         } catch (Throwable e) {
             throw new TerrainException("chunkId=" + chunkId, e);
         }
-        return Terrain.ofEncodedSections(sectionIndex -> {
-            int[] section = Arrays.copyOfRange(
-                    blockTypes, sectionIndex * Section.BLOCK_COUNT, (sectionIndex + 1) * Section.BLOCK_COUNT);
-            return Arrays.equals(section, AIR_SECTION)
-                    ? new byte[0]
-                    : Section.ofBlockTypes(section).encode();
-        });
+        return Terrain.ofSections(sectionIndex -> Arrays.copyOfRange(
+                blockTypes, sectionIndex * Section.BLOCK_COUNT, (sectionIndex + 1) * Section.BLOCK_COUNT));
     }
 
     public boolean isBuiltIn() {

@@ -1,6 +1,7 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.ImportProtocol;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.lock.LockSession;
@@ -115,6 +116,10 @@ public final class Worker implements Server {
                 .listen(
                         UndoProtocol.PROTOCOL,
                         connection -> new UndoHandler(connection, () -> Optional.ofNullable(session)));
+        context.network()
+                .listen(
+                        ImportProtocol.PROTOCOL,
+                        connection -> new ImportHandler(connection, () -> Optional.ofNullable(session)));
         context.network()
                 .listen(
                         EditProtocol.PROTOCOL,

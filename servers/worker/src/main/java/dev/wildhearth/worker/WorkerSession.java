@@ -1,6 +1,7 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.ImportProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
@@ -22,6 +23,7 @@ import dev.wildhearth.worker.scheduling.RuleRunner;
 import dev.wildhearth.worker.scheduling.SliceListener;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.imports.ChunkImport;
 import dev.wildhearth.world.undo.UndoStep;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -88,6 +90,10 @@ final class WorkerSession implements SliceListener {
                 responder.accept(new UndoProtocol.Content(
                         PlayerReply.Content.of(rules.getEngine().getContent())));
         }
+    }
+
+    void admitImport(ChunkImport chunk, long runId, Consumer<ImportProtocol.Reply> responder) {
+        scheduler.scheduleEdit(new ImportTask(rules, pipeline, chunk, runId, responder), PendingEdit.WorkClass.LARGE);
     }
 
     void runTick() {

@@ -5,17 +5,19 @@ import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.HistoryRecord.DeltaView;
 import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.TerrainDecoder;
+import dev.wildhearth.checker.format.Write;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks of one chunk at each version of the run that wrote a block. */
 final class BlockHistory {
-    private final TerrainBlocks terrain;
+    private TerrainBlocks terrain;
     private final boolean hasStoredTerrain;
     /** Computed on demand, since nobody sees most of the chunks that only machines change. */
     private @Nullable Integer terrainDigest;
@@ -24,7 +26,7 @@ final class BlockHistory {
     /** Every block write, in order. */
     private final IntArrayList changes = new IntArrayList(0);
 
-    /** The digest of the blocks minus that of the terrain. */
+    /** The digest of the blocks minus that of the initial terrain. */
     private int digestOffset;
 
     /** Ascending. The first is the block version before the run. The next two lists are parallel to this one. */
@@ -40,12 +42,27 @@ final class BlockHistory {
 
     /** Sets a block and returns its previous type. */
     int replaceBlock(int blockIndex, int blockType) {
-        int previousType =
-                writtenBlocks.containsKey(blockIndex) ? writtenBlocks.get(blockIndex) : terrain.getBlock(blockIndex);
+        int previousType = getBlock(blockIndex);
         writtenBlocks.put(blockIndex, blockType);
         changes.add(BlockChanges.packChange(blockIndex, blockType));
         digestOffset += Digests.digestBlock(blockIndex, blockType) - Digests.digestBlock(blockIndex, previousType);
         return previousType;
+    }
+
+    /** Returns whether {@code write} leaves every block outside its box as it is. */
+    boolean keepsOtherBlocks(Write.TerrainWrite write) {
+        var newTerrain = new TerrainDecoder(write.terrain());
+        return IntStream.range(0, 1 << 16)
+                .allMatch(index -> write.contains(index) || newTerrain.getBlock(index) == getBlock(index));
+    }
+
+    void replaceTerrain(byte[] encoding) {
+        int initialDigest = getTerrainDigest();
+        terrain = new TerrainDecoder(encoding);
+        writtenBlocks.clear();
+        digestOffset = terrain.computeDigest() - initialDigest;
+        // This write makes the next version count as one that wrote a block.
+        var _ = replaceBlock(0, terrain.getBlock(0));
     }
 
     /** Assigns {@code version} to the initial blocks, or to the blocks written since the last call, if any. */
@@ -103,6 +120,11 @@ final class BlockHistory {
         return false;
     }
 
+    private int getBlock(int blockIndex) {
+        return writtenBlocks.containsKey(blockIndex) ? writtenBlocks.get(blockIndex) : terrain.getBlock(blockIndex);
+    }
+
+    /** Returns the digest of the initial terrain. */
     private int getTerrainDigest() {
         if (terrainDigest == null) {
             terrainDigest = terrain.computeDigest();

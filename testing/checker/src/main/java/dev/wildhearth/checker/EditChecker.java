@@ -43,6 +43,7 @@ final class EditChecker {
     /** Two client instances may use one sequence number, if the first never learned its edit's outcome. */
     private record EditEvidence(List<SentEdit> requests, List<Effect> effects) {}
 
+    private static final int IMPORT_RULE_ID = 997;
     private static final String TELEPORT_KEY = "wildhearth/teleport";
 
     private final CheckContext context;
@@ -78,6 +79,8 @@ final class EditChecker {
                 checkCommit(effects);
                 statistics.merge("erasure_count", 1L, Long::sum);
                 checkExplanation(effects, ErasureModel.explainErasure(effects));
+            } else if (key.playerId() == 0 && effects.getFirst().commit().ruleId() == IMPORT_RULE_ID) {
+                checkImport(effects);
             } else if (key.playerId() == 0) {
                 checkCommit(effects);
                 statistics.merge("machine_step_count", 1L, Long::sum);
@@ -97,6 +100,15 @@ final class EditChecker {
 
     private EditEvidence getEvidence(EditKey key) {
         return edits.computeIfAbsent(key, _ -> new EditEvidence(new ArrayList<>(1), new ArrayList<>(2)));
+    }
+
+    /** The evidence does not have the imported file, so whatever an import has changed counts as its defined action. */
+    private void checkImport(List<Effect> effects) {
+        checkCommit(effects);
+        statistics.merge("imported_chunk_count", 1L, Long::sum);
+        new EditChanges(effects)
+                .getItems()
+                .forEach((holding, count) -> census.addExpected(holding.item().type(), count));
     }
 
     /** Unless a plug-in's rule runs, a login, a logout or a saved position can only end a pending teleport. */

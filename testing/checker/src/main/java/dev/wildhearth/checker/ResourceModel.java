@@ -94,6 +94,10 @@ final class ResourceModel {
             } else if (write instanceof SlotWrite slot && !contents.hasContainer(slot.index())) {
                 findings.addViolation(
                         Invariant.SINGLE_HISTORY, "slot has no container: slot=" + slot + formatDelta(delta));
+            } else if (write instanceof Write.TerrainWrite terrain
+                    && !getBlocks().keepsOtherBlocks(terrain)) {
+                findings.addViolation(
+                        Invariant.ATOMICITY, "import changed a block outside its box:" + formatDelta(delta));
             } else if (write instanceof Write.StepWrite step && !tryRecordStep(step)) {
                 findings.addViolation(
                         Invariant.EXACTLY_ONCE, "machine step was saved twice: step=" + step + formatDelta(delta));
@@ -185,6 +189,7 @@ final class ResourceModel {
                             slot, new SlotWrite(slot.index(), slot.slotIndex(), 0, 0, 0), isPlayerEdit, changeConsumer);
                 }
             }
+            case Write.TerrainWrite terrain -> getBlocks().replaceTerrain(terrain.terrain());
             case Write.StepWrite _ -> {}
             case Write.EntityWrite entity -> {
                 long previousId = contents.replaceEntity(entity);

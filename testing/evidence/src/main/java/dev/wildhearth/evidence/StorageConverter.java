@@ -11,6 +11,7 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ChunkBox;
 import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.ItemStack;
@@ -143,6 +144,8 @@ final class StorageConverter {
         for (Mutation mutation : mutations) {
             switch (mutation) {
                 case SetBlock(int index, int type) -> writes.add(new Write.BlockWrite(index, type));
+                case Mutation.ReplaceBlocks(ChunkBox box, byte[] terrain) ->
+                    writes.add(new Write.TerrainWrite(box.minBlockIndex(), box.maxBlockIndex(), terrain));
                 case SetSlot(int key, int slotIndex, ItemStack stack) ->
                     writes.add(new Write.SlotWrite(key, slotIndex, stack.type(), stack.count(), stack.uniqueId()));
                 case SetContainer set -> {

@@ -27,7 +27,7 @@ class ArchitectureTest {
             List.of("lock", "commitlog", "chunkstore", "worker", "gateway"),
             List.of("assembly"),
             List.of("evidence", "node"),
-            List.of("backup", "undo"),
+            List.of("backup", "undo", "schematic"),
             List.of("bench", "simulator"),
             List.of("compare", "console"),
             List.of("cli"),

@@ -58,7 +58,7 @@ public final class Arguments {
     }
 
     /** {@code X,Y,Z} in blocks. */
-    static final class Block implements ITypeConverter<BlockPosition> {
+    public static final class Block implements ITypeConverter<BlockPosition> {
         @Override
         public BlockPosition convert(String text) {
             int[] values = parseIntegers(text, 3);

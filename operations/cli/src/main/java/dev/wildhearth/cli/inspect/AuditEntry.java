@@ -62,6 +62,9 @@ public record AuditEntry(
         if (ruleId == ResourceDelta.Cause.ERASURE_RULE_ID) {
             return "an erasure";
         }
+        if (ruleId == ResourceDelta.Cause.IMPORT_RULE_ID) {
+            return "an import";
+        }
         String source = ruleId == ResourceDelta.Cause.CROSSING_RULE_ID ? "an entity's crossing" : "a machine";
         return machineOwnerId == 0 ? source : source + " of player " + machineOwnerId;
     }
@@ -102,6 +105,12 @@ public record AuditEntry(
         return switch (mutation) {
             case Mutation.SetBlock set ->
                 createChange("block", id, set.blockIndex()).put("block_type", set.blockType());
+            case Mutation.ReplaceBlocks replacement ->
+                createChange("imported_blocks", id, replacement.box().minBlockIndex())
+                        .put(
+                                "last_location",
+                                ResourceReport.formatLocation(
+                                        id, replacement.box().maxBlockIndex()));
             case Mutation.SetSlot set ->
                 createChange("slot", id, set.containerKey())
                         .put("slot_index", set.slotIndex())

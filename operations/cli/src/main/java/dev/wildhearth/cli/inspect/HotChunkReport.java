@@ -50,7 +50,8 @@ record HotChunkReport(long sampleMillis, List<HotChunk> chunks) {
             if (delta.resourceId().isChunk()) {
                 Counts counts = countsByChunk.computeIfAbsent(delta.resourceId(), _ -> new Counts());
                 counts.totalCount++;
-                counts.machineStepCount += delta.cause().isMachineStep() ? 1 : 0;
+                counts.machineStepCount +=
+                        delta.cause().isMachineStep() && !delta.cause().isImport() ? 1 : 0;
             }
         }
     }

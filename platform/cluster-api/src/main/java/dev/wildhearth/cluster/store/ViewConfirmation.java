@@ -49,7 +49,7 @@ final class ViewConfirmation {
                 ? new ResourceImage(
                         image.resourceId(),
                         ResourceImage.encodeBlockState((Chunk) resource),
-                        image.terrain(),
+                        ((Chunk) resource).getTerrain().getEncoding(),
                         image.customData())
                 : ResourceImage.of(resource);
         return Optional.of(new ViewProtocol.Snapshot(

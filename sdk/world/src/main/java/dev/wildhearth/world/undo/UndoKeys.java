@@ -19,6 +19,9 @@ public final class UndoKeys {
     /** Followed by a block index. The custom data that names who pays for a machine, and is restored with it. */
     public static final String MACHINE_CHARGE_PREFIX = "wildhearth/quota/machine/";
 
+    /** Followed by an import's id. The data of block 0 that shows that the chunk has that import, which no undo reverts. */
+    public static final String IMPORT_PREFIX = PREFIX + "import/v1/";
+
     private UndoKeys() {}
 
     public static boolean isPauseEntry(Mutation mutation) {

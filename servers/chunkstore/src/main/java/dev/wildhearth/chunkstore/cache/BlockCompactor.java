@@ -54,6 +54,14 @@ public final class BlockCompactor {
         }
     }
 
+    /** Makes the new terrain of {@code chunk}, which is the prepared state of {@code entry}, that entry's unflushed terrain. */
+    public void moveTerrain(Chunk chunk, CacheEntry entry) {
+        checksums.removeChecksum(entry);
+        entry.setTerrain(chunk.getTerrain().getEncoding());
+        entry.dirtyParts |= CacheEntry.TERRAIN;
+        chunk.setTerrain(null);
+    }
+
     private boolean needsCompaction(Chunk chunk) {
         return chunk.getBlockChangeCount() >= context.settings().compactionBlockCount();
     }
@@ -85,10 +93,7 @@ public final class BlockCompactor {
                 Math.clamp(chunk.getBlockChangeCount() / CHANGES_PER_INTERVAL, 1, MAX_INTERVAL_COUNT)));
         chunk.setTerrain(Terrain.wrap(entry.getTerrain()));
         chunk.compactBlocks();
-        checksums.removeChecksum(entry);
-        entry.setTerrain(chunk.getTerrain().getEncoding());
-        entry.dirtyParts |= CacheEntry.TERRAIN;
-        chunk.setTerrain(null);
+        moveTerrain(chunk, entry);
         checkpointer.addDirtyBytes(entry.partition, Math.max(0, entry.estimatePinnedBytes() - previousBytes));
         compactions.increment();
     }

@@ -147,6 +147,12 @@ public final class RecordApplier {
         Optional<MachineIndex.Entry> previousUpdates =
                 resource instanceof Chunk chunk ? MachineIndex.Entry.ofBlockUpdates(chunk) : Optional.empty();
         entry.applyDelta(outline, delta);
+        if (resource instanceof Chunk chunk && chunk.hasTerrain()) {
+            // The delta has replaced the blocks.
+            compactor.moveTerrain(chunk, entry);
+            entry.isTerrainComputed = false;
+            growthBytes += entry.getTerrain().length;
+        }
         boolean setsMachine = false;
         boolean setsEntity = false;
         boolean setsContainer = false;

@@ -149,6 +149,11 @@ final class RowReplay {
             changes.add(
                     new RowChange.Put(Table.CUSTOM_DATA, index, key, ResourceImage.encodeCustomData(entry.resource)));
         }
+        // No terrain is read, so only a delta can have set it.
+        if (entry.resource instanceof Chunk chunk && chunk.hasTerrain()) {
+            changes.add(new RowChange.Put(
+                    Table.EDITED_TERRAIN, index, key, chunk.getTerrain().getEncoding()));
+        }
         if (entry.hasChangedMachines && entry.resource instanceof Chunk chunk) {
             changes.add(new RowChange.Put(Table.MACHINES, index, key, PartitionMachines.encodeRow(chunk)));
         }

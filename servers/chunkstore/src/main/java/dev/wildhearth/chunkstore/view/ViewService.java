@@ -62,7 +62,7 @@ public final class ViewService implements PartitionTable.Listener {
             entry.mayHaveFullSubscribers = senders.length > 0;
             queueDelta(senders, delta, position);
         }
-        if (entry.mayHaveBlockSubscribers && delta.getBlockCount() > 0) {
+        if (entry.mayHaveBlockSubscribers && delta.changesBlocks()) {
             ViewSender[] senders = blockSubscribers.getSubscribers(entry.partition.index, key);
             entry.mayHaveBlockSubscribers = senders.length > 0;
             queueDelta(senders, delta, position);

@@ -213,6 +213,10 @@ final class ChunkCache {
 
     void applyDelta(ResourceDelta delta, long position) {
         ChunkEntry entry = entries.get(delta.resourceId().value());
+        if (delta.cause().isImport()) {
+            // A store has the new terrain in the form of a snapshot.
+            contents.evictContents(entry);
+        }
         entry.applyDelta(delta, position);
         contents.applyDelta(entry, delta);
     }

@@ -127,10 +127,7 @@ final class ChunkEntry {
             blocks = null;
             publicData = null;
             state.publicData().forEach(this::applyPublicData);
-            packedLog.invalidate();
-            if (plainLog != null) {
-                plainLog.invalidate();
-            }
+            invalidateBlockLogs();
         }
         if (state.version() != version && containerLogs != null) {
             containerLogs.values().forEach(ChangeLog::invalidate);
@@ -164,6 +161,9 @@ final class ChunkEntry {
                 byte[] field = applyPublicData(change);
                 dataFields = dataFields == null ? new ByteWriter() : dataFields;
                 dataFields.writeRaw(field, 0, field.length);
+            } else if (mutation instanceof Mutation.ReplaceBlocks) {
+                blockVersion = version;
+                invalidateBlockLogs();
             } else if (containerLogs != null) {
                 publishContainerChange(containerLogs, mutation, logPosition);
             }
@@ -184,6 +184,14 @@ final class ChunkEntry {
         }
         if (blockChangeCount > 0 && plainLog != null && plainLog.hasReaders()) {
             publishPlainChanges(plainLog, listBlockChanges(delta, blockChangeCount), attachment);
+        }
+    }
+
+    /** Makes every reader of the blocks need a snapshot. */
+    private void invalidateBlockLogs() {
+        packedLog.invalidate();
+        if (plainLog != null) {
+            plainLog.invalidate();
         }
     }
 

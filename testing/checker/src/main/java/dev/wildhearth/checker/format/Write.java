@@ -54,4 +54,16 @@ public sealed interface Write {
     /** The entity at {@code index} has made its step of {@code tick}. */
     @Tag(10)
     record EntityStepWrite(int index, long tick) implements Write {}
+
+    /** Replaces all blocks. Only those in the box with the corners {@code minIndex} and {@code maxIndex} may change. */
+    @Tag(11)
+    record TerrainWrite(int minIndex, int maxIndex, byte[] terrain) implements Write {
+        public boolean contains(int blockIndex) {
+            return isInRange(blockIndex, 0x000F) && isInRange(blockIndex, 0x00F0) && isInRange(blockIndex, 0xFF00);
+        }
+
+        private boolean isInRange(int blockIndex, int axisMask) {
+            return (blockIndex & axisMask) >= (minIndex & axisMask) && (blockIndex & axisMask) <= (maxIndex & axisMask);
+        }
+    }
 }

@@ -1,0 +1,75 @@
+package dev.wildhearth.schematic;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses a text or CSV file with two names on each line. */
+final class MappingFile {
+    /** {@code location} names the file and the line. */
+    record Line(String source, String target, String location) {}
+
+    private static final int MAX_BYTES = 16 << 20;
+    private static final int MAX_LINE_LENGTH = 1024;
+
+    private static final String SEPARATOR = "(?:[\\h,;=:|>\"'\\u2018\\u2019\\u201C\\u201D]|->)";
+
+    /** A colon or a hyphen belongs to a name only if more of the name follows. */
+    private static final String NAME = "([\\w./]++(?:[:-]++[\\w./]++)*+(?:\\[[^\\]]*\\])?+)";
+
+    private static final Pattern ENTRY =
+            Pattern.compile(SEPARATOR + "*+" + NAME + SEPARATOR + "++" + NAME + SEPARATOR + "*+");
+
+    /** An empty row, a header, or Excel's declaration of its separator. */
+    private static final Pattern IGNORED_LINE = Pattern.compile(
+            "sep=.|" + SEPARATOR + "*+(?:(?:source|from)" + SEPARATOR + "++(?:target|to)" + SEPARATOR + "*+)?");
+
+    private MappingFile() {}
+
+    static List<Line> readLines(Path file) {
+        byte[] bytes;
+        try (InputStream input = Files.newInputStream(file)) {
+            bytes = input.readNBytes(MAX_BYTES + 1);
+        } catch (IOException e) {
+            throw new SchematicException("cannot read the mapping: file=%s cause=%s".formatted(file, e), e);
+        }
+        if (bytes.length > MAX_BYTES) {
+            throw new SchematicException("the mapping is too large: file=%s max_bytes=%d".formatted(file, MAX_BYTES));
+        }
+        // No UTF-8 text starts with a byte of UTF-16's byte order mark.
+        boolean isUtf16 = bytes.length > 0 && (bytes[0] & 0xFE) == 0xFE;
+        return parseLines(
+                new String(bytes, isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8), file.toString());
+    }
+
+    static List<Line> parseLines(String text, String fileName) {
+        var entries = new ArrayList<Line>();
+        List<String> lines = text.replace("\uFEFF", "").lines().toList();
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index).split("#", 2)[0].toLowerCase(Locale.ROOT);
+            String location = "file=%s line=%d".formatted(fileName, index + 1);
+            if (line.length() > MAX_LINE_LENGTH) {
+                throw new SchematicException(
+                        "a line of the mapping is too long: %s max_length=%d".formatted(location, MAX_LINE_LENGTH));
+            }
+            if (IGNORED_LINE.matcher(line).matches()) {
+                continue;
+            }
+            Matcher entry = ENTRY.matcher(line);
+            if (!entry.matches()) {
+                throw new SchematicException(
+                        "a line of the mapping must have two names, as in `minecraft:andesite = stone`, or start with #: %s text=%s"
+                                .formatted(location, line.strip().replaceAll("\\p{C}", "?")));
+            }
+            entries.add(new Line(entry.group(1), entry.group(2), location));
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,132 @@
+package dev.wildhearth.schematic;
+
+import static dev.wildhearth.schematic.MemoryWorld.AMULET;
+import static dev.wildhearth.schematic.MemoryWorld.DEFAULT_MAPPING;
+import static dev.wildhearth.schematic.MemoryWorld.LAMP;
+import static dev.wildhearth.schematic.MemoryWorld.SETTINGS;
+import static dev.wildhearth.schematic.MemoryWorld.SHARED_CHEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.imports.ImportCounts;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RoundTripTest {
+    @TempDir
+    private Path directory;
+
+    private final MemoryWorld source = new MemoryWorld();
+    private final MemoryWorld target = new MemoryWorld();
+
+    /** The boxes have any size and alignment, and more block types than a one-byte varint or a section's palette holds. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void copiesEveryBlockOfABoxAndNoOther(int seed) {
+        var random = new Random(seed);
+        int width = random.nextInt(1, 50);
+        int height = seed == 1 ? BlockPosition.WORLD_HEIGHT : random.nextInt(1, 100);
+        int length = random.nextInt(1, 50);
+        WorldBox from = WorldBox.of(SETTINGS, drawCorner(random, height), width, height, length);
+        WorldBox to = WorldBox.of(SETTINGS, drawCorner(random, height), width, height, length);
+        for (int count = 0; count < 2000; count++) {
+            var position = new BlockPosition(
+                    from.min().x() + random.nextInt(Math.min(width, 8)),
+                    from.min().y() + random.nextInt(Math.min(height, 16)),
+                    from.min().z() + random.nextInt(length));
+            source.getChunk(position).apply(new Mutation.SetBlock(position.getBlockIndex(), random.nextInt(9000)));
+        }
+        var untouched = new MemoryWorld();
+        for (MemoryWorld world : new MemoryWorld[] {target, untouched}) {
+            for (int blockIndex = 0; blockIndex < 1 << 16; blockIndex += 101) {
+                world.getChunk(to.min()).apply(new Mutation.SetBlock(blockIndex, LAMP));
+            }
+        }
+
+        source.exportArea(from, directory.resolve("from.schem"));
+        target.importFile(directory.resolve("from.schem"), to.min(), DEFAULT_MAPPING);
+        target.exportArea(to, directory.resolve("to.schem"));
+
+        assertThat(directory.resolve("to.schem")).hasSameBinaryContentAs(directory.resolve("from.schem"));
+        to.listChunks().forEach(id -> {
+            int[] expectedTypes = new int[1 << 16];
+            int[] actualTypes = new int[1 << 16];
+            for (int blockIndex = 0; blockIndex < 1 << 16; blockIndex++) {
+                var position = BlockPosition.ofBlockIndex(id, blockIndex);
+                int x = position.x() - to.min().x();
+                int y = position.y() - to.min().y();
+                int z = position.z() - to.min().z();
+                actualTypes[blockIndex] = target.getBlock(position);
+                expectedTypes[blockIndex] = (x | y | z) >= 0 && x < width && y < height && z < length
+                        ? source.getBlock(new BlockPosition(
+                                from.min().x() + x,
+                                from.min().y() + y,
+                                from.min().z() + z))
+                        : untouched.getBlock(position);
+            }
+            assertThat(actualTypes).isEqualTo(expectedTypes);
+        });
+    }
+
+    @Test
+    void copiesContainersAndBlockDataAndRenumbersUniqueItems() {
+        var corner = new BlockPosition(0, 240, 0);
+        int key = corner.getBlockIndex();
+        var spec = new ContainerSpec(300, 5000, 42);
+        Chunk chunk = source.getChunk(corner);
+        chunk.apply(new Mutation.SetContainer(key, Optional.of(spec)));
+        chunk.apply(new Mutation.SetSlot(key, 0, new ItemStack(AMULET, 1, 77)));
+        chunk.apply(new Mutation.SetSlot(key, 200, ItemStack.of(LAMP, 5000)));
+        chunk.apply(new Mutation.SetSlot(key, 299, ItemStack.of(123_456, 1)));
+        chunk.apply(new Mutation.SetBlockData(key + 1, "client/\u00e9", new byte[] {1, 2}));
+        chunk.apply(new Mutation.SetBlock(key + 2, SHARED_CHEST));
+        Path file = directory.resolve("area.schem");
+
+        SchematicWriter.Summary summary = source.exportArea(WorldBox.of(SETTINGS, corner, 3, 1, 1), file);
+        ImportPlan plan = ImportPlan.create(Schematic.readFile(file), DEFAULT_MAPPING, SETTINGS, corner, "");
+        ImportProgress preview = plan.previewChanges(source.createReader());
+        source.importFile(file, corner, DEFAULT_MAPPING);
+
+        assertThat(summary).isEqualTo(new SchematicWriter.Summary(1, 1, 5002, 0, 0));
+        assertThat(preview).isEqualTo(new ImportProgress(new ImportCounts(1, 1, 5002, 1, 5002, 0), 0));
+        assertThat(plan.previewChanges(source.createReader())).isEqualTo(new ImportProgress(ImportCounts.NONE, 1));
+        assertThat(chunk.getContainers()).containsOnlyKeys(key);
+        Container container = chunk.getContainer(key);
+        assertThat(container.getSpec()).isEqualTo(spec);
+        assertThat(container.getSlots().stream().filter(stack -> !stack.isEmpty()))
+                .containsExactly(new ItemStack(AMULET, 1, 1001), container.getSlot(200), container.getSlot(299));
+        assertThat(container.getSlot(200)).isEqualTo(ItemStack.of(LAMP, 5000));
+        assertThat(container.getSlot(299)).isEqualTo(ItemStack.of(123_456, 1));
+        assertThat(chunk.getBlockData().getValue(key + 1, "client/\u00e9")).containsExactly(1, 2);
+    }
+
+    @Test
+    void refusesAnEditAtClusterVersion1() {
+        var corner = new BlockPosition(0, 0, 0);
+        Path file = directory.resolve("area.schem");
+        source.exportArea(WorldBox.of(SETTINGS, corner, 1, 1, 1), file);
+        ImportPlan plan = ImportPlan.create(Schematic.readFile(file), DEFAULT_MAPPING, SETTINGS, corner, "");
+        target.clusterVersion = 1;
+
+        ExecutionResult result = target.runEdit(plan.chunks().getFirst());
+
+        assertThat(((ExecutionResult.Rejected) result).reason()).contains("required_version=2");
+        assertThat(target.getChunk(corner).getBlockData().isEmpty()).isTrue();
+    }
+
+    private static BlockPosition drawCorner(Random random, int height) {
+        return new BlockPosition(
+                random.nextInt(900), random.nextInt(BlockPosition.WORLD_HEIGHT - height + 1), random.nextInt(900));
+    }
+}
