@@ -6,7 +6,7 @@ description: >
 seed: 1001
 deployment:
   total_core_limit: {full: null, one_machine: 32}
-  server_core_limit: {full: null, one_machine: 16}
+  server_core_limit: {full: null, one_machine: 20}
   bot_machine_count: {full: 100, one_machine: 1}
   gateway_count: 4
   worker_count: {full: 60, one_machine: 12}

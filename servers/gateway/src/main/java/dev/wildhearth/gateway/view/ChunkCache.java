@@ -102,8 +102,13 @@ final class ChunkCache {
 
     /** See {@link EditSequencer#isSettled}. Returns false before the first event. */
     boolean isSettled(ChunkEntry entry) {
-        return entry.getBlockVersion() != ChunkEntry.UNKNOWN_VERSION
-                && sequencer.isSettled(entry.chunkId, entry.settlePosition);
+        if (entry.getBlockVersion() == ChunkEntry.UNKNOWN_VERSION) {
+            return false;
+        }
+        if (!entry.hasSettled) {
+            entry.hasSettled = sequencer.hasPublished(entry.chunkId, entry.settlePosition);
+        }
+        return entry.hasSettled || sequencer.getFrontier().isLagging(entry.chunkId);
     }
 
     @Nullable
@@ -131,7 +136,7 @@ final class ChunkCache {
         if (clientVersion == 0 && !entry.isSubscribed) {
             source.subscribeToEditedBlocks(entry.chunkId, registerFetch(entry), position -> {
                 finishFetch(entry);
-                entry.settlePosition = sequencer.getFrontier().recordPosition(position);
+                startSettling(entry, position);
                 entry.confirmUnedited(position);
             });
         } else if (clientVersion != entry.getBlockVersion()) {
@@ -189,10 +194,10 @@ final class ChunkCache {
         ChunkEntry entry = entries.get(image.resourceId().value());
         finishFetch(entry);
         ResourceImage.BlockState state = image.readBlockState();
-        entry.settlePosition = sequencer.getFrontier().recordPosition(position);
+        startSettling(entry, position);
         entry.applySnapshot(state, position);
         if (entry.needsEntities) {
-            entry.entities = Objects.requireNonNullElseGet(entry.entities, () -> new ChunkEntities(entry.chunkId));
+            entry.entities = Objects.requireNonNullElseGet(entry.entities, () -> new ChunkEntities(entry));
             entry.entities.applySnapshot((Chunk) image.toResource());
         }
         contents.putContents(entry, image, state.blockChanges());
@@ -219,6 +224,11 @@ final class ChunkCache {
         }
         entry.applyDelta(delta, position);
         contents.applyDelta(entry, delta);
+    }
+
+    private void startSettling(ChunkEntry entry, long position) {
+        entry.settlePosition = sequencer.getFrontier().recordPosition(position);
+        entry.hasSettled = false;
     }
 
     private void finishFetch(ChunkEntry entry) {

@@ -1,5 +1,7 @@
 package dev.wildhearth.gateway.view;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.world.BlockDataTable;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
@@ -16,8 +18,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,21 +26,33 @@ import org.jspecify.annotations.Nullable;
 /** The entities of a chunk that some viewer has shown. Unlike the chunk's contents, they are never evicted. */
 final class ChunkEntities {
     interface Listener {
-        /** The entity has appeared in {@link #getEntities}, changed there or left it. */
-        void onEntityChanged(long entityId, boolean isPresent);
+        /** {@code entity} has appeared in {@link #getEntities}, or the entity has left it as this version. */
+        void onEntityChanged(PublicEntity entity);
+
+        /** Loads what {@link #onEntityChanged} uses into the processor's cache. The result is meaningless. */
+        int prefetchNotification();
     }
 
-    private final List<Listener> listeners = new ArrayList<>(2);
+    private static final Listener[] NO_LISTENERS = {};
 
-    private final ResourceId chunkId;
+    final ChunkEntry entry;
+
+    /** The first {@code listenerCount} elements are in use. */
+    private @Nullable Listener[] listeners = NO_LISTENERS;
+
+    private int listenerCount;
+
+    /** Keeps the compiler from removing the reads that only load the processor's cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     /** Has only the entities, their departures, their containers and their public data. Most chunks have none. */
     private @Nullable Chunk chunk;
 
     private Long2ObjectMap<PublicEntity> entitiesById = Long2ObjectMaps.emptyMap();
 
-    ChunkEntities(ResourceId chunkId) {
-        this.chunkId = chunkId;
+    ChunkEntities(ChunkEntry entry) {
+        this.entry = entry;
     }
 
     /** The result is valid until the next change. */
@@ -62,11 +75,20 @@ final class ChunkEntities {
     }
 
     void addListener(Listener listener) {
-        listeners.add(listener);
+        if (listenerCount == listeners.length) {
+            listeners = Arrays.copyOf(listeners, 2 * listenerCount + 1);
+        }
+        listeners[listenerCount++] = listener;
     }
 
     void removeListener(Listener listener) {
-        listeners.remove(listener);
+        for (int index = 0; index < listenerCount; index++) {
+            if (listener.equals(listeners[index])) {
+                listeners[index] = listeners[--listenerCount];
+                listeners[listenerCount] = null;
+                return;
+            }
+        }
     }
 
     void applySnapshot(Chunk source) {
@@ -105,7 +127,7 @@ final class ChunkEntities {
 
     private Chunk prepareChunk() {
         if (chunk == null) {
-            chunk = (Chunk) Resource.createInitial(chunkId);
+            chunk = (Chunk) Resource.createInitial(entry.chunkId);
         }
         return chunk;
     }
@@ -113,18 +135,30 @@ final class ChunkEntities {
     private void publishEntity(long entityId) {
         int key = prepareChunk().getEntities().findKey(entityId);
         EntityState entity = prepareChunk().getEntities().get(key);
-        if (entity == null) {
-            if (entitiesById.containsKey(entityId)) {
-                entitiesById.remove(entityId);
-            }
-        } else {
+        PublicEntity previous = entitiesById.get(entityId);
+        if (previous != null) {
+            previous.markOutdated();
+        }
+        if (entity != null) {
             if (entitiesById.isEmpty()) {
                 entitiesById = new Long2ObjectOpenHashMap<>(2);
             }
-            entitiesById.put(entityId, new PublicEntity(prepareChunk(), key, entity));
+            var next = new PublicEntity(this, prepareChunk().getEntities(), key, entity);
+            entitiesById.put(entityId, next);
+            notifyListeners(next);
+        } else if (previous != null) {
+            entitiesById.remove(entityId);
+            notifyListeners(previous);
         }
-        for (Listener listener : listeners) {
-            listener.onEntityChanged(entityId, entity != null);
+    }
+
+    private void notifyListeners(PublicEntity entity) {
+        // Without unpredictable branches, the cache misses of all listeners overlap.
+        for (int index = 0; index < listenerCount; index++) {
+            prefetchSum += requireNonNull(listeners[index]).prefetchNotification();
+        }
+        for (int index = 0; index < listenerCount; index++) {
+            requireNonNull(listeners[index]).onEntityChanged(entity);
         }
     }
 

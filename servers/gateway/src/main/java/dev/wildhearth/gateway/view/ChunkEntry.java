@@ -54,6 +54,9 @@ final class ChunkEntry {
     /** See {@link EditSequencer#isSettled}. */
     long settlePosition;
 
+    /** Whether {@link #settlePosition} is known to be reached. It saves the lookups of a watermark. */
+    boolean hasSettled;
+
     // Until a player opens a container or shows entities, only the blocks are subscribed.
     boolean needsContainers;
 

@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.view;
 
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -30,6 +31,28 @@ record ChunkSquare(int centerX, int centerZ, int radius, int worldSideChunks) {
         }
         offsets.sort(Comparator.comparingInt(offset -> offset.x() * offset.x() + offset.z() * offset.z()));
         return offsets;
+    }
+
+    /** Returns the chunk's index in an array that covers any square with the given {@code side}. */
+    static int computeCell(int chunkX, int chunkZ, int side) {
+        return (chunkZ % side) * side + chunkX % side;
+    }
+
+    /** Returns the chunk coordinate of a column or row of cells, in the square around {@code center}. */
+    static int computeCoordinate(int columnOrRow, int side, int center) {
+        int first = center - side / 2;
+        return first + Math.floorMod(columnOrRow - first, side);
+    }
+
+    /** Clears the cells of a rectangle in the square. Each of its rows can wrap around the end of a row of cells. */
+    static void clearCells(BitSet cells, int side, int minX, int minZ, int maxX, int maxZ) {
+        int startColumn = minX % side;
+        int endColumn = startColumn + maxX - minX + 1;
+        for (int chunkZ = minZ; chunkZ <= maxZ; chunkZ++) {
+            int rowCell = computeCell(0, chunkZ, side);
+            cells.clear(rowCell + startColumn, rowCell + Math.min(endColumn, side));
+            cells.clear(rowCell, rowCell + Math.max(endColumn - side, 0));
+        }
     }
 
     ChunkSquare withMargin(int marginChunks) {

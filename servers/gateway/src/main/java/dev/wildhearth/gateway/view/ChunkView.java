@@ -45,6 +45,7 @@ final class ChunkView {
     private final Predicate<ChunkEntry> mayShow;
     private final ViewAllowance allowance;
     private final boolean hasPackedDeltas;
+    private final boolean showsEntities;
     private final ChangeReader<ChunkEntry> reader;
     private final AreaReporter areaReporter;
     private final StatusReporter statuses;
@@ -99,6 +100,7 @@ final class ChunkView {
         this.minPosition = minPosition;
         this.mayShow = mayShow;
         hasPackedDeltas = features.contains(Feature.PACKED_DELTAS);
+        showsEntities = features.contains(Feature.ENTITIES);
         areaReporter = new AreaReporter(features.contains(Feature.CHUNK_CACHE));
         reader = new ChangeReader<>(
                 hasPackedDeltas ? ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER : ServerFrame.CHUNK_DELTAS_FIELD_NUMBER,
@@ -179,18 +181,16 @@ final class ChunkView {
         if (frontier.hasStalePartitions()) {
             view.forEachAreaPart((minX, minZ, maxX, maxZ) -> {
                 if (frontier.isStale(ResourceId.ofChunk(minX, minZ))) {
-                    clearCells(upToDateCells, minX, minZ, maxX, maxZ);
+                    ChunkSquare.clearCells(upToDateCells, side, minX, minZ, maxX, maxZ);
                 }
             });
         }
         BitSet changedCells = currentCells;
         changedCells.xor(upToDateCells);
         currentCells = upToDateCells;
-        int firstX = view.centerX() - side / 2;
-        int firstZ = view.centerZ() - side / 2;
         for (int cell = changedCells.nextSetBit(0); cell >= 0; cell = changedCells.nextSetBit(cell + 1)) {
-            int chunkX = firstX + Math.floorMod(cell - firstX, side);
-            int chunkZ = firstZ + Math.floorMod(cell / side - firstZ, side);
+            int chunkX = ChunkSquare.computeCoordinate(cell % side, side, view.centerX());
+            int chunkZ = ChunkSquare.computeCoordinate(cell / side, side, view.centerZ());
             if (currentCells.get(cell)) {
                 report.addCurrentChunks(chunkX).addCurrentChunks(chunkZ);
             } else {
@@ -348,17 +348,6 @@ final class ChunkView {
         }
     }
 
-    /** Clears the cells of a rectangle in the view. Each of its rows can wrap around the end of a row of cells. */
-    private void clearCells(BitSet cells, int minX, int minZ, int maxX, int maxZ) {
-        int startColumn = minX % side;
-        int endColumn = startColumn + maxX - minX + 1;
-        for (int chunkZ = minZ; chunkZ <= maxZ; chunkZ++) {
-            int rowCell = getCell(0, chunkZ);
-            cells.clear(rowCell + startColumn, rowCell + Math.min(endColumn, side));
-            cells.clear(rowCell, rowCell + Math.max(endColumn - side, 0));
-        }
-    }
-
     private void updateHeading(int stepX, int stepZ) {
         if (Math.abs(stepX) > 1 || Math.abs(stepZ) > 1) {
             headingX = 0;
@@ -378,11 +367,14 @@ final class ChunkView {
     }
 
     private void fetchChunk(ChunkEntry entry) {
-        if (offeredChecksums.containsKey(entry.chunkId.value())) {
+        long clientVersion = clientVersions[getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ())];
+        if (showsEntities && !entry.isSubscribed && clientVersion != 0) {
+            // Most chunks of a view come near enough for their entities, whose own fetch would repeat the terrain.
+            cache.fetchEntities(entry, allowance);
+        } else if (offeredChecksums.containsKey(entry.chunkId.value())) {
             cache.fetchContents(entry, allowance);
         } else {
-            int cell = getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ());
-            cache.fetchUnlessCurrent(entry, clientVersions[cell], allowance);
+            cache.fetchUnlessCurrent(entry, clientVersion, allowance);
         }
     }
 
@@ -534,7 +526,7 @@ final class ChunkView {
         allocateCells();
         previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
             if (retained.contains(chunkX, chunkZ)) {
-                int previousCell = computeCell(chunkX, chunkZ, previousSide);
+                int previousCell = ChunkSquare.computeCell(chunkX, chunkZ, previousSide);
                 int cell = getCell(chunkX, chunkZ);
                 entries[cell] = previousEntries[previousCell];
                 clientVersions[cell] = previousVersions[previousCell];
@@ -545,11 +537,7 @@ final class ChunkView {
     }
 
     private int getCell(int chunkX, int chunkZ) {
-        return computeCell(chunkX, chunkZ, side);
-    }
-
-    private static int computeCell(int chunkX, int chunkZ, int side) {
-        return (chunkZ % side) * side + chunkX % side;
+        return ChunkSquare.computeCell(chunkX, chunkZ, side);
     }
 
     private static void writeChunkVersion(FrameBuilder frame, int fieldNumber, int chunkX, int chunkZ, long version) {

@@ -133,8 +133,12 @@ final class EditSequencer implements ViewSource.Listener {
      * A lagging resource is loaded as stale.
      */
     boolean isSettled(ResourceId resourceId, long settlePosition) {
-        return (frontier.hasPassed(settlePosition) && getWatermark(resourceId) >= settlePosition)
-                || frontier.isLagging(resourceId);
+        return hasPublished(resourceId, settlePosition) || frontier.isLagging(resourceId);
+    }
+
+    /** Returns whether the resource, and all others that do not lag, have had their changes up to {@code position}. */
+    boolean hasPublished(ResourceId resourceId, long position) {
+        return frontier.hasPassed(position) && getWatermark(resourceId) >= position;
     }
 
     boolean hasQueuedSnapshot(ResourceId resourceId) {

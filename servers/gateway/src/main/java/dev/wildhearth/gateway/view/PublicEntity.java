@@ -6,7 +6,6 @@ import dev.wildhearth.protocol.EntityMotion;
 import dev.wildhearth.protocol.EntityUpdate;
 import dev.wildhearth.world.BlockDataTable;
 import dev.wildhearth.world.BlockPosition;
-import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Motion;
@@ -16,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** What viewers see of an entity in one chunk. Each change replaces the object. */
 final class PublicEntity {
     private final long id;
-    private final ResourceId chunkId;
+    private final ChunkEntities source;
+    private final int chunkX;
+    private final int chunkZ;
     private final Motion path;
     private final EntityMotion motion;
     private final EntityDescription description;
@@ -30,14 +31,17 @@ final class PublicEntity {
 
     private byte @Nullable [] successorUpdate;
 
-    PublicEntity(Chunk chunk, int key, EntityState entity) {
+    private boolean isCurrent = true;
+
+    PublicEntity(ChunkEntities source, EntityTable table, int key, EntityState entity) {
         EntityDescription.Builder builder =
                 EntityDescription.newBuilder().setType(entity.type()).setOwnerId(entity.ownerId());
-        EntityTable table = chunk.getEntities();
         table.listDataKeys(key, BlockDataTable.PUBLIC_PREFIX)
                 .forEach(dataKey -> builder.putData(dataKey, ByteString.copyFrom(table.getValue(key, dataKey))));
         id = entity.id();
-        chunkId = chunk.getId();
+        this.source = source;
+        chunkX = chunkId().getChunkX();
+        chunkZ = chunkId().getChunkZ();
         path = entity.motion();
         motion = encodeMotion(path);
         description = builder.build();
@@ -53,12 +57,39 @@ final class PublicEntity {
     }
 
     ResourceId chunkId() {
-        return chunkId;
+        return source.entry.chunkId;
+    }
+
+    ChunkEntities source() {
+        return source;
+    }
+
+    /** Returns whether this is the version in {@link ChunkEntities#getEntities}. */
+    boolean isCurrent() {
+        return isCurrent;
+    }
+
+    void markOutdated() {
+        isCurrent = false;
+    }
+
+    /** Returns whether the chunk has this version or a later one. */
+    boolean isInItsChunk() {
+        return isCurrent || source.getEntities().containsKey(id);
+    }
+
+    boolean hasSameChunk(PublicEntity other) {
+        return chunkX == other.chunkX && chunkZ == other.chunkZ;
+    }
+
+    /** Returns the larger of the two coordinate differences. */
+    int computeChunkDistance(int centerX, int centerZ) {
+        return Math.max(Math.abs(chunkX - centerX), Math.abs(chunkZ - centerZ));
     }
 
     /** Returns the block in which a rule would find the entity at {@code tick}. */
     BlockPosition computePosition(long tick) {
-        return path.computePosition(tick).clampToChunk(chunkId).toBlockPosition();
+        return path.computePosition(tick).clampToChunk(chunkId()).toBlockPosition();
     }
 
     /** Returns the encoded {@link EntityUpdate} for a client that has no copy. */
@@ -76,7 +107,7 @@ final class PublicEntity {
             if (!description.equals(next.description)) {
                 update.setDescription(next.description);
             }
-            boolean isChanged = update.hasMotion() || update.hasDescription() || !chunkId.equals(next.chunkId);
+            boolean isChanged = update.hasMotion() || update.hasDescription() || !hasSameChunk(next);
             successorUpdate = isChanged ? update.build().toByteArray() : null;
             successorIdentity = next.identity;
         }
@@ -84,10 +115,7 @@ final class PublicEntity {
     }
 
     private EntityUpdate.Builder createUpdate() {
-        return EntityUpdate.newBuilder()
-                .setEntityId(id)
-                .setChunkX(chunkId.getChunkX())
-                .setChunkZ(chunkId.getChunkZ());
+        return EntityUpdate.newBuilder().setEntityId(id).setChunkX(chunkX).setChunkZ(chunkZ);
     }
 
     private static EntityMotion encodeMotion(Motion motion) {

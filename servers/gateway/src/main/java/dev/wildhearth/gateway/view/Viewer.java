@@ -185,7 +185,8 @@ public final class Viewer {
         return (budget.hasRemaining() ? 1 : 0)
                 + (statuses.isReportDue(false, true) ? 1 : 0)
                 + (playerReader.hasUnsentChanges() ? 1 : 0)
-                + chunks.getReader().prefetchArrays();
+                + chunks.getReader().prefetchArrays()
+                + (entities == null ? 0 : entities.prefetchNotification());
     }
 
     /** Like {@link #prefetchViews}, for what {@link #moveActor} reads. */
@@ -195,7 +196,7 @@ public final class Viewer {
 
     /** Like {@link #prefetchViews}, for the unsent changes of chunks. */
     public int prefetchChanges() {
-        return chunks.getReader().prefetchLogs();
+        return chunks.getReader().prefetchLogs() + (entities == null ? 0 : entities.prefetchChanges());
     }
 
     /**
