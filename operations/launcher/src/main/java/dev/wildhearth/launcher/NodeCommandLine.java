@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
 /** Builds the command that runs a node from this process's class path, sized for sharing a machine. */
@@ -36,6 +37,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static final double MANY_WORKERS_HEAP_FRACTION = 0.85;
     /** Heaps get at least this part of the whole budget, since a small cluster does not use its fixed allowance. */
     private static final double MIN_HEAP_FRACTION = 0.55;
+
+    /** Beside many workers, the budget beyond this has its own weights. */
+    private static final long SCARCE_BUDGET_MIB = 16 << 10;
 
     private static final long MIN_HEAP_MIB = 128;
 
@@ -231,12 +235,23 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
 
     long computeHeapMib(NodeId nodeId) {
         long budgetMib = computeBudgetMib();
+        double totalHeapMib = computeTotalHeapMib(budgetMib);
+        double baseHeapMib =
+                hasManyWorkers() ? computeTotalHeapMib(Math.min(budgetMib, SCARCE_BUDGET_MIB)) : totalHeapMib;
+        double heapMib = baseHeapMib * computeShare(nodeId, this::getMemoryWeight)
+                + (totalHeapMib - baseHeapMib) * computeShare(nodeId, NodeCommandLine::getSurplusWeight);
+        return Math.clamp((long) heapMib, MIN_HEAP_MIB, getMaxHeapMib(nodeId));
+    }
+
+    private double computeTotalHeapMib(long budgetMib) {
         double heapFraction = hasManyWorkers() ? MANY_WORKERS_HEAP_FRACTION : HEAP_FRACTION;
-        double totalHeapMib = Math.max(
+        return Math.max(
                 MIN_HEAP_FRACTION * budgetMib, heapFraction * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
-        int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();
-        return Math.clamp(
-                (long) (totalHeapMib * getMemoryWeight(nodeId) / totalWeight), MIN_HEAP_MIB, getMaxHeapMib(nodeId));
+    }
+
+    private double computeShare(NodeId nodeId, ToIntFunction<NodeId> weights) {
+        return (double) weights.applyAsInt(nodeId)
+                / machineNodes.stream().mapToInt(weights).sum();
     }
 
     static long computeDefaultBudgetMib(long machineMib, int coreCount, int nodeCount) {
@@ -256,6 +271,17 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
             case WORKER -> 12;
             case GATEWAY -> 32;
             case CHUNKSTORE -> 58;
+        };
+    }
+
+    /** More memory is for more players, whose state is on the gateways. See journal/design/entity-gateways.md. */
+    private static int getSurplusWeight(NodeId nodeId) {
+        return switch (nodeId.role()) {
+            case LOCK, ADMIN -> 5;
+            case COMMITLOG -> 12;
+            case WORKER -> 10;
+            case GATEWAY -> 64;
+            case CHUNKSTORE -> 45;
         };
     }
 

@@ -8,6 +8,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -43,20 +44,26 @@ final class PositionPublisher {
 
     private void sendPositions() {
         var playersByWorker = new HashMap<NodeId, List<PositionProtocol.Player>>();
+        var areaPlayers = new ArrayList<PositionProtocol.Player>();
+        var areaWorkerIds = new ArrayList<NodeId>();
         for (long areaCode : players.listAreaCodes()) {
-            List<PositionProtocol.Player> areaPlayers = players.getSlotsInArea(areaCode)
-                    .intStream()
-                    .mapToObj(players::getLocation)
-                    .map(location ->
-                            new PositionProtocol.Player(location.playerId(), location.epoch(), location.position()))
-                    .toList();
-            new AreaId(areaCode)
-                    .listNeighborhood().stream()
-                            .flatMap(areaId -> placement.findOwner(areaId).stream())
-                            .distinct()
-                            .forEach(workerId -> playersByWorker
-                                    .computeIfAbsent(workerId, _ -> new ArrayList<>())
-                                    .addAll(areaPlayers));
+            areaPlayers.clear();
+            IntArrayList slots = players.getSlotsInArea(areaCode);
+            for (int index = 0; index < slots.size(); index++) {
+                PlayerLocation location = players.getLocation(slots.getInt(index));
+                areaPlayers.add(
+                        new PositionProtocol.Player(location.playerId(), location.epoch(), location.position()));
+            }
+            areaWorkerIds.clear();
+            for (AreaId areaId : new AreaId(areaCode).listNeighborhood()) {
+                NodeId workerId = placement.findOwner(areaId).orElse(null);
+                if (workerId != null && !areaWorkerIds.contains(workerId)) {
+                    areaWorkerIds.add(workerId);
+                    playersByWorker
+                            .computeIfAbsent(workerId, _ -> new ArrayList<>())
+                            .addAll(areaPlayers);
+                }
+            }
         }
         List.copyOf(subscribers)
                 .forEach(subscriber ->
