@@ -60,6 +60,17 @@ class NodeCommandLineTest {
     }
 
     @Test
+    void givesGatewaysLargestPartOfBudgetBeyondSixteenGibibytes() {
+        List<NodeId> nodeIds = Stream.concat(ONE_NODE_PER_ROLE.stream(), createNodeIds(Role.WORKER, 7).stream())
+                .distinct()
+                .toList();
+
+        // 85% of a further 1,153 MiB is 980, and the weights of that part add up to 196.
+        assertThat(computeHeapsMib(16_384, nodeIds)).startsWith(437, 1124, 3622, 1998, 749);
+        assertThat(computeHeapsMib(16_384 + 1153, nodeIds)).startsWith(462, 1184, 3847, 2318, 799);
+    }
+
+    @Test
     void limitsHeapTo512MibPerUnitOfWeight() {
         assertThat(computeHeapsMib(100_000, ONE_NODE_PER_ROLE)).containsExactly(1024, 2048, 4096, 4096, 2048);
     }

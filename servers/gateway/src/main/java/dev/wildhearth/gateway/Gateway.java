@@ -80,11 +80,14 @@ public final class Gateway implements Server {
         new DeadlineClockSynchronizer(context, placement, router.getDeadlineClock()).start();
         var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos, flushDelay);
         var players = new PlayerRegistry(loop, settings);
+        var views = new ViewService(context, settings.views(), world, commitClock, viewSourceFactory);
+        var heap = new HeapGovernor(views, context.metrics());
         var admissionLimit = new AdmissionLimit(
                 settings.maxAdmissionDelay(),
                 load::computeClusterDelayNanos,
                 players::getConnectionCount,
-                () -> placement.getGateways().isRelieving(context.nodeId()),
+                () -> heap.getState() != HeapGovernor.State.SUFFICIENT
+                        || placement.getGateways().isRelieving(context.nodeId()),
                 context.metrics());
         var logins = new LoginQueue(context, admissionLimit);
         services = new GatewayServices(
@@ -102,7 +105,8 @@ public final class Gateway implements Server {
                 router,
                 load,
                 new DegradationMonitor(loop, context.metrics(), load, logins::getWaitingCount),
-                new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
+                views,
+                heap,
                 new PresenceService(context, settings.presence()),
                 new MessageService(context),
                 new QueryRouter(context, placement),
@@ -129,6 +133,11 @@ public final class Gateway implements Server {
     /** The transport must ask the result before each handshake. It may do so on any thread. */
     public HandshakeLimit getHandshakeLimit() {
         return services.admissionLimit().getHandshakeLimit();
+    }
+
+    /** Reports an estimate of the live data in a heap of {@code heapBytes}. Without any, the heap limits nothing. */
+    public void recordLiveHeap(long liveBytes, long heapBytes) {
+        services.heap().applyEstimate(liveBytes, heapBytes);
     }
 
     /** Starts serving {@code connection}, and returns the handler of its frames. A refusal is sent during the call. */

@@ -35,6 +35,7 @@ record GatewayServices(
         LoadMonitor load,
         DegradationMonitor degradation,
         ViewService views,
+        HeapGovernor heap,
         PresenceService presence,
         MessageService messages,
         QueryRouter queries,

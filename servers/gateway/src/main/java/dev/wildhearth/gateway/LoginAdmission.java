@@ -190,6 +190,9 @@ final class LoginAdmission implements LoginQueue.Listener {
         if (connectionCount >= maxConnections + GatewaySettings.computeResumeReserve(maxConnections)) {
             throw RefusalException.createUnavailable(describeLimit());
         }
+        if (ticket.isResuming() && services.heap().getState() == HeapGovernor.State.EXHAUSTED) {
+            throw RefusalException.createUnavailable("the gateway's heap is full");
+        }
     }
 
     private String describeLimit() {

@@ -14,6 +14,7 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.os.BackgroundThreads;
+import dev.wildhearth.runtime.os.LiveHeapMonitor;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -80,6 +81,9 @@ record ServerFactory(
                         settings.gateway().maxConnections(),
                         directory.loadConfig().getAllNodes().size());
         var gateway = assembly.createGateway(settings.gateway().withMaxConnections(limits.maxConnections()), verifier);
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        LiveHeapMonitor.startMonitor(
+                liveBytes -> context.loop().execute(() -> gateway.recordLiveHeap(liveBytes, heapBytes)));
         var tlsContexts = TlsContexts.createForPlayers(directory, context.nodeId(), fileMonitor);
         Supplier<SslContext> sslContexts = tlsContexts.createPlayerContexts();
         InetSocketAddress address = config.getNode(context.nodeId()).resolvePlayerBindAddress();

@@ -62,7 +62,7 @@ public final class AdmissionLimit {
      *
      * @param standingDelayNanos returns the cluster's {@link QueueDelay}
      * @param playerCount returns the number of connections whose logins have started
-     * @param isReserved returns whether this gateway's capacity is needed for another gateway's online players
+     * @param isReserved returns whether this gateway's capacity is needed for online players, its own or another's
      */
     public AdmissionLimit(
             Duration maxDelay,

@@ -62,6 +62,10 @@ final class ChunkCache {
         fetchCounter = context.metrics().getCounter("gateway_chunk_fetches_total", "Snapshots requested from stores");
     }
 
+    ContentCache getContentCache() {
+        return contents;
+    }
+
     ChunkEntry retainEntry(ResourceId chunkId) {
         ChunkEntry entry = entries.get(chunkId.value());
         if (entry == null) {

@@ -14,6 +14,7 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.Terrain;
 import java.nio.ByteBuffer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class ChunkContents {
     ChunkContents newer;
 
     private final PagePool pagePool;
-    private final int firstTerrainPage;
+    private int firstTerrainPage;
     private final int terrainBytes;
     private final int terrainChecksum;
     private final int initialChangeCount;
@@ -158,6 +159,11 @@ final class ChunkContents {
             changes.applyChanges(blocks);
         }
         return blocks;
+    }
+
+    /** See {@link PagePool#releaseSlabs}. */
+    void relocateTerrain(IntUnaryOperator relocator) {
+        firstTerrainPage = relocator.applyAsInt(firstTerrainPage);
     }
 
     /** Frees the terrain. The contents must not be used afterwards. */

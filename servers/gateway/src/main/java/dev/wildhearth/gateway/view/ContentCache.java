@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Attaches {@link ChunkContents} to entries, and evicts the least recently used above {@code maxBytes}. */
 final class ContentCache {
-    private final long maxBytes;
     private final Metrics.Gauge sizeGauge;
     private final PagePool pagePool = new PagePool();
 
@@ -18,10 +17,33 @@ final class ContentCache {
 
     private @Nullable ChunkContents newest;
     private long sizeBytes;
+    private long maxBytes;
 
     ContentCache(long maxBytes, Metrics metrics) {
         this.maxBytes = maxBytes;
         sizeGauge = metrics.getGauge("gateway_cache_bytes", "Size of cached chunk contents");
+    }
+
+    long getMaxBytes() {
+        return maxBytes;
+    }
+
+    /** Returns the heap that the cache occupies. Evicted contents leave their pages in the pool. */
+    long getFootprintBytes() {
+        return Math.max(sizeBytes, pagePool.getSlabBytes());
+    }
+
+    /** Evicts what exceeds {@code newMaxBytes}, and returns its memory to the heap. */
+    void setMaxBytes(long newMaxBytes) {
+        maxBytes = newMaxBytes;
+        evictExcess();
+        if (pagePool.getSlabBytes() > maxBytes) {
+            pagePool.releaseSlabs(relocator -> {
+                for (ChunkContents contents = oldest; contents != null; contents = contents.newer) {
+                    contents.relocateTerrain(relocator);
+                }
+            });
+        }
     }
 
     /** Returns the contents of {@code entry} if they are cached, and counts that as a use. */
@@ -78,10 +100,14 @@ final class ContentCache {
     private void addSizeBytes(long addedBytes) {
         if (addedBytes != 0) {
             sizeBytes += addedBytes;
-            while (sizeBytes > maxBytes) {
-                evictContents(requireNonNull(oldest).entry);
-            }
+            evictExcess();
             sizeGauge.set(sizeBytes);
+        }
+    }
+
+    private void evictExcess() {
+        while (sizeBytes > maxBytes) {
+            evictContents(requireNonNull(oldest).entry);
         }
     }
 

@@ -3,6 +3,8 @@ package dev.wildhearth.gateway.view;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Stores byte strings in chains of reusable pages, within long-lived arrays. A stored string is no object, so the
@@ -68,6 +70,55 @@ final class PagePool {
             firstFreePage = page;
             page = nextPage;
         }
+    }
+
+    long getSlabBytes() {
+        return (long) nextPages.size() * PAGE_BYTES;
+    }
+
+    /**
+     * Releases the slabs that the stored strings do not need. {@code relocateAll} must replace the first page of every
+     * string by the result of the given function.
+     */
+    void releaseSlabs(Consumer<IntUnaryOperator> relocateAll) {
+        var freePages = new IntArrayList();
+        for (int page = firstFreePage; page != NO_PAGE; page = nextPages.getInt(page)) {
+            freePages.add(page);
+        }
+        int slabCount = Math.ceilDiv(nextPages.size() - freePages.size(), PAGES_PER_SLAB);
+        int pageCount = slabCount * PAGES_PER_SLAB;
+        firstFreePage = NO_PAGE;
+        freePages.forEach((int page) -> {
+            if (page < pageCount) {
+                nextPages.set(page, firstFreePage);
+                firstFreePage = page;
+            }
+        });
+        relocateAll.accept(firstPage -> relocatePages(firstPage, pageCount));
+        slabs.subList(slabCount, slabs.size()).clear();
+        nextPages.size(pageCount);
+    }
+
+    /** Moves a string's pages to free ones below {@code pageCount}, and returns its first page. */
+    private int relocatePages(int firstPage, int pageCount) {
+        int newFirstPage = firstPage;
+        int previousPage = NO_PAGE;
+        for (int page = firstPage; page != NO_PAGE; page = nextPages.getInt(page)) {
+            if (page >= pageCount) {
+                int newPage = allocatePage();
+                System.arraycopy(
+                        getSlab(page), getSlabOffset(page), getSlab(newPage), getSlabOffset(newPage), PAGE_BYTES);
+                nextPages.set(newPage, nextPages.getInt(page));
+                if (previousPage == NO_PAGE) {
+                    newFirstPage = newPage;
+                } else {
+                    nextPages.set(previousPage, newPage);
+                }
+                page = newPage;
+            }
+            previousPage = page;
+        }
+        return newFirstPage;
     }
 
     private int allocatePage() {

@@ -38,6 +38,7 @@ public final class ViewService {
     private final FrameBuilder changeEncoder = new FrameBuilder();
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
+    private boolean loadsDistantChunks = true;
 
     public ViewService(
             NodeContext context,
@@ -130,6 +131,30 @@ public final class ViewService {
     /** The caller must close the result. */
     public NearbyBlocks createNearbyBlocks(ViewAllowance allowance) {
         return new NearbyBlocks(this, allowance);
+    }
+
+    public long getCacheFootprintBytes() {
+        return chunkCache.getContentCache().getFootprintBytes();
+    }
+
+    public long getCacheLimitBytes() {
+        return chunkCache.getContentCache().getMaxBytes();
+    }
+
+    /** Sets the cache's limit to {@code maxBytes}, within the smallest valid setting and the configured one. */
+    public void limitCache(long maxBytes) {
+        chunkCache
+                .getContentCache()
+                .setMaxBytes(Math.clamp(maxBytes, ViewSettings.MIN_CACHE_BYTES, settings.cacheBytes()));
+    }
+
+    /** While {@code isEnabled} is false, views keep their chunks, but add only their nearest ones. */
+    public void setLoadsDistantChunks(boolean isEnabled) {
+        loadsDistantChunks = isEnabled;
+    }
+
+    boolean loadsDistantChunks() {
+        return loadsDistantChunks;
     }
 
     public StoreReachability computeReachability() {

@@ -22,6 +22,8 @@ public record ViewSettings(
         long playerSnapshotBytesPerSecond,
         long sustainedSnapshotBytesPerSecond,
         long totalSnapshotBytesPerSecond) {
+    static final long MIN_CACHE_BYTES = 16 << 20;
+
     public static final ViewSettings DEFAULTS = new ViewSettings(
             16,
             Duration.ofMillis(60),
@@ -35,7 +37,7 @@ public record ViewSettings(
         Ranges.requireRange("max_radius_chunks", maxRadiusChunks, 0, 32);
         Ranges.requireRange("flush_delay", flushDelay, Duration.ofMillis(1), Duration.ofMillis(150));
         Ranges.requireRange("max_flush_delay", maxFlushDelay, Duration.ofMillis(1), Duration.ofSeconds(1));
-        Ranges.requireRange("cache_bytes", cacheBytes, 16 << 20, 1L << 40);
+        Ranges.requireRange("cache_bytes", cacheBytes, MIN_CACHE_BYTES, 1L << 40);
         Ranges.requireRange("player_snapshot_bytes_per_second", playerSnapshotBytesPerSecond, 128 << 10, 64 << 20);
         Ranges.requireRange("sustained_snapshot_bytes_per_second", sustainedSnapshotBytesPerSecond, 64 << 10, 64 << 20);
         Ranges.requireRange("total_snapshot_bytes_per_second", totalSnapshotBytesPerSecond, 1 << 20, 64L << 30);

@@ -252,7 +252,7 @@ public final class Viewer {
             budget.refill(queuedBytes, nowNanos);
             budget.setLinkCapacity(hasHeldChanges ? 0 : link.getSnapshotCapacity());
             if (allowance.hasRemaining()) {
-                chunks.loadChunks(frame, budget, loadsWholeView ? Integer.MAX_VALUE : NEAR_CHUNK_COUNT, nowNanos);
+                chunks.loadChunks(frame, budget, mayLoadWholeView() ? Integer.MAX_VALUE : NEAR_CHUNK_COUNT, nowNanos);
             }
             chunks.confirmChunks(frame, budget);
             if (statuses.isReportDue(frame.getSizeBytes() > 0, hasHeldChanges)) {
@@ -272,7 +272,7 @@ public final class Viewer {
             }
         }
         if (isLoading()
-                && loadsWholeView
+                && mayLoadWholeView()
                 && !isLoadScheduled
                 && !budget.isLinkSlow()
                 && !link.isWaitingForReceipt()
@@ -299,6 +299,10 @@ public final class Viewer {
 
     private void writeStatuses(FrameBuilder frame) {
         statuses.writeReport(frame, chunks, containers, !needsPlayerSnapshot);
+    }
+
+    private boolean mayLoadWholeView() {
+        return loadsWholeView && service.loadsDistantChunks();
     }
 
     private boolean isLoading() {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,33 @@ class ContentCacheTest {
         }
 
         assertThat(hitCount).isGreaterThan(100);
+    }
+
+    @Test
+    void returnsMemoryOfLowerLimitAndKeepsNewestTerrainsIntact() throws Exception {
+        List<ChunkEntry> entries =
+                IntStream.range(0, 600).mapToObj(ContentCacheTest::createEntry).toList();
+        var terrains = new byte[entries.size()][];
+
+        for (int round = 0; round < 20; round++) {
+            cache.setMaxBytes(4 << 20);
+            for (int step = 0; step < 1000; step++) {
+                int index = random.nextInt(terrains.length);
+                terrains[index] = putTerrain(entries.get(index), random.nextInt(10_000));
+            }
+            assertThat(cache.getFootprintBytes()).isGreaterThan(2 << 20);
+            int maxBytes = random.nextInt(64 << 10, 2 << 20);
+
+            cache.setMaxBytes(maxBytes);
+
+            assertThat(cache.getFootprintBytes()).isBetween(maxBytes - 12_000L, maxBytes + (128L << 10));
+            for (int index = 0; index < terrains.length; index++) {
+                if (entries.get(index).contents != null) {
+                    assertThat(readSnapshot(entries.get(index)).getTerrain().toByteArray())
+                            .isEqualTo(terrains[index]);
+                }
+            }
+        }
     }
 
     @ParameterizedTest

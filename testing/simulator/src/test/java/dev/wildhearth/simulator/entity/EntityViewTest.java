@@ -249,6 +249,53 @@ class EntityViewTest {
         assertThat(world.countEdits("entity_crossing", "saved")).isGreaterThan(100);
     }
 
+    /** The gateway's queue of changes is compacted several times during the congestion. */
+    @Test
+    void showsTheLatestStateAfterALongCongestion() {
+        startMobs(20, 125, 131, 8);
+        long removedId = world.createCart(120, 0);
+        long movedId = world.createCart(121, 0);
+        cluster.waitUntil(() -> view.getEntities().size() == 22);
+        cluster.servers.setSocketBacklog(viewer.getHostId(), 100 << 10);
+        script.saveEdit(ADMIN_ID, transaction -> {
+            transaction.removeEntity(removedId, createHint(120));
+            transaction.getEntity(movedId, createHint(121)).moveTo(createPosition(150), 10);
+        });
+        long addedId = world.createCart(122, 0);
+        cluster.runMillis(15_000);
+        assertThat(world.countEdits("entity_crossing", "saved")).isGreaterThan(256);
+        assertThat(view.getEntities()).containsKey(removedId).doesNotContainKey(addedId);
+
+        var counts = new HashSet<Integer>();
+        frameChecks.add(() -> counts.add(view.getEntities().size()));
+        cluster.servers.setSocketBacklog(viewer.getHostId(), 0);
+        cluster.runMillis(1000);
+
+        assertThat(counts).containsExactly(22);
+        assertThat(view.getEntities()).containsKey(addedId).doesNotContainKey(removedId);
+        assertThat(view.getEntities()
+                        .get(movedId)
+                        .computeHint(view.estimateTick())
+                        .getX())
+                .isEqualTo(150);
+    }
+
+    @Test
+    void fetchesAChunkOnceForItsBlocksAndItsEntities() {
+        var playerView = new EntityView(cluster.simulation::getNowNanos);
+        PlayerClient player = cluster.startClient(3, ClientSettings.DEFAULTS.withViewRadiusChunks(6), playerView);
+        cluster.waitUntil(player.getSdk()::isConnected);
+        world.moveVisitor(player, 300);
+        long fetchCount = cluster.servers.sumMetric("gateway_chunk_fetches_total");
+
+        IntStream.rangeClosed(1, 4).forEach(step -> world.moveVisitor(player, 300 + 16 * step));
+
+        assertThat(playerView.isCurrent(createHint(300 + 16 * 8).getChunkId())).isTrue();
+        assertThat(cluster.servers.sumMetric("gateway_chunk_fetches_total") - fetchCount)
+                .as("four rows of the view, and one ahead of it")
+                .isEqualTo(5 * 13);
+    }
+
     @Test
     void forgetsAnEntityThatWasRemovedWhileTheViewerWasDisconnected() {
         long cartId = world.createCart(127, 0);
