@@ -151,6 +151,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Entities](design/entities.md)
 - [The load of 30,000 mobs](design/entity-load.md)
 - [Erasing a player](design/player-erasure.md)
+- [Gateways under entities, and short heaps](design/entity-gateways.md)
 - [Tests that were changed after a failure](design/loosened-tests.md)
 - [The tree's layout, the archives, and concurrent checks](design/layout-and-checks.md)
 

@@ -20,11 +20,17 @@ final class HeapGovernor {
     private static final int TOLERANCE_PERCENT = 5;
 
     enum State {
-        SUFFICIENT,
+        SUFFICIENT(0),
         /** New players wait in the login queue. */
-        SHORT,
+        SHORT(1),
         /** Also, players who resume are refused, and views load only their nearest chunks. */
-        EXHAUSTED
+        EXHAUSTED(2);
+
+        private final int severity;
+
+        State(int severity) {
+            this.severity = severity;
+        }
     }
 
     private final ViewService views;
@@ -54,7 +60,7 @@ final class HeapGovernor {
         State newState = cacheBytes > toleranceBytes
                 ? State.SUFFICIENT
                 : cacheBytes > -toleranceBytes ? State.SHORT : State.EXHAUSTED;
-        if (newState.compareTo(state) > 0) {
+        if (newState.severity > state.severity) {
             LOGGER.warn(
                     "players fill the heap, so logins are limited; add gateways or memory: state={} player_bytes={} heap_bytes={}",
                     newState,
@@ -64,6 +70,6 @@ final class HeapGovernor {
         state = newState;
         views.setLoadsDistantChunks(state != State.EXHAUSTED);
         liveGauge.set(liveBytes);
-        stateGauge.set(state.ordinal());
+        stateGauge.set(state.severity);
     }
 }

@@ -3,7 +3,6 @@ package dev.wildhearth.runtime.os;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -13,6 +12,9 @@ import org.junit.jupiter.api.Timeout;
 
 class LiveHeapMonitorTest {
     private static final int LIVE_MIB = 48;
+
+    @SuppressWarnings("UnusedVariable")
+    private static List<byte[]> liveArrays = List.of();
 
     @Test
     @Timeout(120)
@@ -39,15 +41,14 @@ class LiveHeapMonitorTest {
 
     /** Prints the estimate in MiB, first with the test's arrays and then without them. */
     public static void main(String[] arguments) throws InterruptedException {
-        List<byte[]> arrays =
+        liveArrays =
                 Stream.generate(() -> new byte[1 << 10]).limit(LIVE_MIB << 10).toList();
         var estimates = new LinkedBlockingQueue<Long>();
         System.gc();
         LiveHeapMonitor.startMonitor(estimates::add);
         System.gc();
         System.out.println(estimates.take() >> 20);
-        Reference.reachabilityFence(arrays);
-        arrays = null;
+        liveArrays = List.of();
         System.gc();
         System.out.println(estimates.take() >> 20);
     }
