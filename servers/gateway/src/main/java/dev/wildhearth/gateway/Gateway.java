@@ -81,7 +81,7 @@ public final class Gateway implements Server {
         var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos, flushDelay);
         var players = new PlayerRegistry(loop, settings);
         var views = new ViewService(context, settings.views(), world, commitClock, viewSourceFactory);
-        var heap = new HeapGovernor(views, context.metrics());
+        var heap = new HeapGovernor(loop, views, context.metrics());
         var admissionLimit = new AdmissionLimit(
                 settings.maxAdmissionDelay(),
                 load::computeClusterDelayNanos,

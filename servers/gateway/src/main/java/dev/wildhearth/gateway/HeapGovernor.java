@@ -1,7 +1,10 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.gateway.view.ViewService;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +22,9 @@ final class HeapGovernor {
     /** Live data within this of the target do not shrink the cache, because each estimate has an error. */
     private static final int TOLERANCE_PERCENT = 5;
 
+    /** An estimate can include a burst's queued messages, and a heap that needs no cycle for this long is not exhausted. */
+    private static final Duration EXHAUSTION_TIMEOUT = Duration.ofSeconds(5);
+
     enum State {
         SUFFICIENT(0),
         /** New players wait in the login queue. */
@@ -33,12 +39,15 @@ final class HeapGovernor {
         }
     }
 
+    private final EventLoop loop;
     private final ViewService views;
     private final Metrics.Gauge liveGauge;
     private final Metrics.Gauge stateGauge;
     private State state = State.SUFFICIENT;
+    private EventLoop.@Nullable Timer exhaustionTimer;
 
-    HeapGovernor(ViewService views, Metrics metrics) {
+    HeapGovernor(EventLoop loop, ViewService views, Metrics metrics) {
+        this.loop = loop;
         this.views = views;
         liveGauge = metrics.getGauge("gateway_live_heap_bytes", "Live data at the last collection");
         stateGauge = metrics.getGauge(
@@ -67,9 +76,18 @@ final class HeapGovernor {
                     playerBytes,
                     heapBytes);
         }
+        setState(newState);
+        liveGauge.set(liveBytes);
+        if (exhaustionTimer != null) {
+            exhaustionTimer.cancel();
+        }
+        exhaustionTimer =
+                state == State.EXHAUSTED ? loop.schedule(EXHAUSTION_TIMEOUT, () -> setState(State.SHORT)) : null;
+    }
+
+    private void setState(State newState) {
         state = newState;
         views.setLoadsDistantChunks(state != State.EXHAUSTED);
-        liveGauge.set(liveBytes);
         stateGauge.set(state.severity);
     }
 }

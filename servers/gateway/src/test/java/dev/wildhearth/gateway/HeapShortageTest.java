@@ -81,6 +81,19 @@ class HeapShortageTest {
         fixture.waitUntil(() -> traveler.chunks.size() == 81);
     }
 
+    @Test
+    void endsExhaustionOnceCollectorHasABreak() {
+        for (int count = 0; count < 3; count++) {
+            recordLiveHeap(60);
+            fixture.runMillis(4000);
+            assertThat(getMetric("gateway_heap_shortage")).isEqualTo(2);
+        }
+
+        fixture.runMillis(1000);
+
+        assertThat(getMetric("gateway_heap_shortage")).isEqualTo(1);
+    }
+
     /** Loads five disjoint views of the largest radius. */
     private void fillCache(int row) {
         for (int column = 0; column < 5; column++) {
