@@ -10,6 +10,10 @@
    Eight stores share each of 36 machines, and hold a hundredth of the data.
 4. What limits 60,000 players, and does a lock failover then stop no chunk for over 1 s? One machine carries 24,000. This needs about 110 machines.
 5. Do the changes that follow from 1 and 2 bring the restart within 20 s? This repeats that run with shorter phases.
+6. Does one store of a 2 TB world, with 21 GB on one core, fit its machine's disk through a bulk load, a rebuild and an audit, and how long does each take?
+   The 2 TB run can be afforded only once. Three such stores and a small load answer this, on 13 machines.
+7. Does everything work with all 2 TB stored in three copies: the standard load, the rebuild of a wiped store, `world compare` and the audit? This needs 288 disks.
+8. With fewer frames per player, do 60,000 players have a worst p99 of 100 ms? The limit was the packet rate of the machines' network, which loopback does not have.
 
 ## 12,000 players on 40 machines
 
