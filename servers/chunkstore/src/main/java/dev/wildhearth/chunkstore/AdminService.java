@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@link StoreAdminProtocol} requests. */
 final class AdminService {
+    /** Before abbreviation. With ordinary pages, one client would need 6 million requests for three copies of 2 TB. */
+    private static final int ABBREVIATED_PAGE_BYTES = 8 << 20;
+
     private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_DEADLINE_COUNT = 64;
@@ -112,7 +115,7 @@ final class AdminService {
                         index,
                         position,
                         rows -> LoadedChunks.abbreviatePage(
-                                new PartitionScanner(rows, index).exportResources(startKey)),
+                                new PartitionScanner(rows, index).exportResources(startKey, ABBREVIATED_PAGE_BYTES)),
                         responder);
             case StoreAdminProtocol.AwaitPosition(int index, long position) ->
                 awaitPosition(

@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.WorldSettings;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
  * simulation can run it with a direct executor.
  */
 final class StorageCollector {
-    private static final int CONCURRENT_PARTITIONS = 32;
+    private static final int MIN_CONCURRENT_PARTITIONS = 32;
 
     private final StoreAdminClient stores;
     private final WorldSettings world;
@@ -53,7 +54,9 @@ final class StorageCollector {
         var chunkCount = new AtomicLong();
         Path stateDirectory = directory.resolve(EvidenceFiles.INITIAL_STATE);
         return collectPartitions(partition -> {
-                    NodeId store = storesByPartition.get(partition).getFirst();
+                    // The first copies of all partitions are in one zone.
+                    List<NodeId> copies = storesByPartition.get(partition);
+                    NodeId store = copies.get(Math.floorMod(HashCommon.murmurHash3(partition), copies.size()));
                     var replica = new Replica(store.toString(), partition, 0);
                     return writeReplica(
                                     stateDirectory,
@@ -90,13 +93,20 @@ final class StorageCollector {
     }
 
     private CompletableFuture<List<Partition>> collectPartitions(IntFunction<CompletableFuture<Partition>> collector) {
+        // With fewer partitions in progress than there are stores, some disks would be idle.
+        int concurrentCount = Math.max(
+                MIN_CONCURRENT_PARTITIONS,
+                Math.toIntExact(storesByPartition.stream()
+                        .flatMap(List::stream)
+                        .distinct()
+                        .count()));
         var partitions = new ArrayList<CompletableFuture<Partition>>();
         IntStream.range(0, world.partitionCount())
                 .forEach(partition -> partitions.add(
-                        partition < CONCURRENT_PARTITIONS
+                        partition < concurrentCount
                                 ? collector.apply(partition)
                                 : partitions
-                                        .get(partition - CONCURRENT_PARTITIONS)
+                                        .get(partition - concurrentCount)
                                         .thenCompose(_ -> collector.apply(partition))));
         return joinAll(partitions);
     }

@@ -39,6 +39,11 @@ public record PartitionScanner(RowReader rows, int partition) {
     }
 
     public StoreAdminProtocol.ExportPage exportResources(long startKey) throws IOException {
+        return exportResources(startKey, PAGE_BYTES);
+    }
+
+    /** The page ends with the resource that reaches {@code pageBytes}. */
+    public StoreAdminProtocol.ExportPage exportResources(long startKey, int pageBytes) throws IOException {
         var images = new ArrayList<ResourceImage>();
         var states = new RowCursor(rows, Table.STATE, partition);
         var terrains = new RowCursor(rows, Table.EDITED_TERRAIN, partition);
@@ -47,7 +52,7 @@ public record PartitionScanner(RowReader rows, int partition) {
         Optional<Long> nextKey = Optional.of(startKey);
         long stateBytes = 0;
         long byteCount = 0;
-        while (nextKey.isPresent() && stateBytes < STATE_PAGE_BYTES && byteCount < PAGE_BYTES) {
+        while (nextKey.isPresent() && stateBytes < STATE_PAGE_BYTES && byteCount < pageBytes) {
             Row state = states.findRow(nextKey.get());
             if (state == null) {
                 return new StoreAdminProtocol.ExportPage(images, Optional.empty());

@@ -1,22 +1,22 @@
 schema_version: 1
-name: many_stores
+name: two_terabytes
 description: >
-  The standard load on a hundredth of a 2 TB world that cannot be regenerated. An operator wipes one store.
-seed: 4503
+  The standard load on a 2 TB world that cannot be regenerated. An operator wipes one store.
+seed: 4506
 deployment:
   bot_machine_count: 8
   gateway_count: 4
   worker_count: 60
   zone_count: 3
 world:
-  side_chunks: 632
+  side_chunks: 6325
   chunk_bytes: 50000
   stored_as: edited
   initial_cache_state: warm
   initial_items_per_player: 1500
   item_type_count: 64
 regions:
-  entire_world: {center: [0.5, 0.5], size_chunks: [632, 632]}
+  entire_world: {center: [0.5, 0.5], size_chunks: [6325, 6325]}
   town: {center: [0.5, 0.5], size_chunks: [6, 5], containers: {count: 240, initial_items: 10000}}
   homes: {instance_count: 2500, center: uniform, size_chunks: [4, 4], containers: {count: 12, initial_items: 5000}}
   farmland: {center: [0.5, 0.5], size_chunks: [450, 450]}
@@ -58,14 +58,14 @@ machines:
   town_chains: {count: 100, region: town, topology: ring, chunk_count: {distribution: uniform, min: 2, max: 12}, period_ticks: 8, synchronized: false}
   growth_timers: {count: 200000, region: farmland, topology: one_per_chunk, chunk_count: 1, period_ticks: 1200, synchronized: false, items_created_per_step: 1}
 phases:
-  - {name: warmup, duration_s: 50, measured: false}
-  - {name: steady, duration_s: 40}
-  - {name: lost_disk, duration_s: 50}
+  - {name: warmup, duration_s: 60, measured: false}
+  - {name: steady, duration_s: 90}
+  - {name: lost_disk, duration_s: 510}
 faults: []
 pass_criteria:
   invariants: all
   limits:
-    - {metric: redundancy_restored_s, max: 120, phases: [lost_disk]}
+    - {metric: redundancy_restored_s, max: 500, phases: [lost_disk]}
     - {metric: ack_p99_ms, max: 100, per: [phase, group]}
     - {metric: visibility_p99_ms, max: 200, per: [phase]}
     - {metric: failed_fraction, max: 0}
