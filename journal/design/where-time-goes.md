@@ -13,7 +13,8 @@
 6. Does one store of a 2 TB world, with 21 GB on one core, fit its machine's disk through a bulk load, a rebuild and an audit, and how long does each take?
    The 2 TB run can be afforded only once. Three such stores and a small load answer this, on 13 machines.
 7. Does everything work with all 2 TB stored in three copies: the standard load, the rebuild of a wiped store, `world compare` and the audit? This needs 288 disks.
-8. With fewer frames per player, do 60,000 players have a worst p99 of 100 ms? The limit was the packet rate of the machines' network, which loopback does not have.
+8. How do the two flush delays change the packets and the latency of a gateway with 2,400 players? Loopback has no limit on packets. This needs 20 machines.
+9. With fewer frames per player, do 60,000 players have a worst p99 of 100 ms? The limit was the packet rate of the machines' network, which loopback does not have.
 
 ## 12,000 players on 40 machines
 

@@ -16,7 +16,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Keeps this gateway's {@link DeadlineClock} within a round trip of the workers', by pinging several of them.
+ * Keeps this gateway's {@link DeadlineClock} within a round trip of the workers', by pinging several of them. The
+ * same pings show queues in the network.
  */
 final class DeadlineClockSynchronizer {
     private static final Duration PERIOD = Duration.ofMillis(100);
@@ -35,6 +36,14 @@ final class DeadlineClockSynchronizer {
 
     void start() {
         context.loop().scheduleRepeating(PERIOD, this::sendPingRound);
+    }
+
+    /** Returns the queueing delay that the paths to all pinged workers have, so that one slow worker does not count. */
+    long computePingDelayNanos() {
+        return targets.values().stream()
+                .mapToLong(target -> target.pathDelay.getMeanDelayNanos())
+                .min()
+                .orElse(0);
     }
 
     private void sendPingRound() {
@@ -61,6 +70,7 @@ final class DeadlineClockSynchronizer {
 
     private final class Target implements ConnectionHandler<EditProtocol.Replies> {
         final Connection<EditProtocol.Requests> connection;
+        final PathDelay pathDelay = new PathDelay(context.loop().getMonotonicNanos());
         private final NodeId workerId;
 
         /** When the unanswered ping was sent, or 0. */
@@ -83,8 +93,10 @@ final class DeadlineClockSynchronizer {
             if (replies.deadlineClockMillis() != 0) {
                 deadlineClock.advanceTo(replies.deadlineClockMillis());
                 if (pingNanos != 0) {
+                    long nowNanos = context.loop().getMonotonicNanos();
+                    pathDelay.recordRoundTrip(nowNanos - pingNanos, nowNanos);
                     // The worker read its clock after pingNanos.
-                    long roundTripMillis = Math.ceilDiv(context.loop().getMonotonicNanos() - pingNanos, 1_000_000);
+                    long roundTripMillis = Math.ceilDiv(nowNanos - pingNanos, 1_000_000);
                     deadlineClock.limitTo(replies.deadlineClockMillis() + roundTripMillis);
                 }
             }

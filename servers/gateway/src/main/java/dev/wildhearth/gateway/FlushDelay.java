@@ -8,11 +8,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * How long a change waits for others that can share its socket write. The delay follows the gateway's mean queueing
  * delay: first for distant changes, and under congestion for near ones too. It also follows the rate of frames, which
- * shows a high load before any queue forms. See journal/design/fewer-frames.md and journal/design/dense-gateways.md.
+ * shows a high load before any queue forms, and the queues of the network, which grow with the rate of packets.
+ * See fewer-frames.md, dense-gateways.md and network-queues.md in journal/design.
  */
 final class FlushDelay {
     /** At this mean queueing delay, that of distant changes starts to grow. It reaches its limit at twice this value. */
     private static final long DISTANT_THRESHOLD_NANOS = Duration.ofMillis(4).toNanos();
+
+    /** At this queueing delay in the network, that of all changes starts to grow. It reaches its limit at twice this value. */
+    private static final long NETWORK_THRESHOLD_NANOS = Duration.ofMillis(4).toNanos();
 
     /** These take 0.4 of a core. The delay of distant changes reaches its limit at a tenth more, and then near ones wait. */
     private static final long FRAMES_PER_SECOND_PER_IO_THREAD = 20_000;
@@ -35,7 +39,7 @@ final class FlushDelay {
                 metrics.getGauge("gateway_distant_flush_delay_milliseconds", "Current flush delay of distant changes");
         minDelayNanos = settings.flushDelay().toNanos();
         maxDelayNanos = Math.max(minDelayNanos, settings.maxFlushDelay().toNanos());
-        applyLoad(0, 0);
+        applyLoad(0, 0, 0);
     }
 
     long getNearDelayNanos() {
@@ -46,7 +50,7 @@ final class FlushDelay {
         return distantDelayNanos;
     }
 
-    void applyLoad(long meanDelayNanos, long framesPerSecond) {
+    void applyLoad(long meanDelayNanos, long networkDelayNanos, long framesPerSecond) {
         long stepFrames = targetFramesPerSecond / 10;
         long excessFrames = framesPerSecond - targetFramesPerSecond;
         long congestionNanos = LoadMonitor.CONGESTION_THRESHOLD_NANOS;
@@ -57,6 +61,10 @@ final class FlushDelay {
         distantDelayNanos = Math.max(
                 interpolateDelay(maxDelayNanos, meanDelayNanos - DISTANT_THRESHOLD_NANOS, DISTANT_THRESHOLD_NANOS),
                 interpolateDelay(maxDelayNanos, excessFrames, stepFrames));
+        long sharedDelayNanos =
+                interpolateDelay(maxDelayNanos, networkDelayNanos - NETWORK_THRESHOLD_NANOS, NETWORK_THRESHOLD_NANOS);
+        nearDelayNanos = Math.max(nearDelayNanos, sharedDelayNanos);
+        distantDelayNanos = Math.max(distantDelayNanos, sharedDelayNanos);
         nearGauge.set(TimeUnit.NANOSECONDS.toMillis(nearDelayNanos));
         distantGauge.set(TimeUnit.NANOSECONDS.toMillis(distantDelayNanos));
     }

@@ -77,8 +77,14 @@ public final class Gateway implements Server {
         var commitClock = new CommitClock();
         var router = new RequestRouter(
                 context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers);
-        new DeadlineClockSynchronizer(context, placement, router.getDeadlineClock()).start();
-        var load = new LoadMonitor(loop, context.metrics(), router::computeMedianDelayNanos, flushDelay);
+        var synchronizer = new DeadlineClockSynchronizer(context, placement, router.getDeadlineClock());
+        synchronizer.start();
+        var load = new LoadMonitor(
+                loop,
+                context.metrics(),
+                router::computeMedianDelayNanos,
+                synchronizer::computePingDelayNanos,
+                flushDelay);
         var players = new PlayerRegistry(loop, settings);
         var views = new ViewService(context, settings.views(), world, commitClock, viewSourceFactory);
         var heap = new HeapGovernor(loop, views, context.metrics());

@@ -36,6 +36,8 @@ final class LoadMonitor {
     private final Metrics.Gauge meanGauge;
     private final QueueDelay queueDelay;
     private final LongSupplier workerDelayNanos;
+    private final LongSupplier pingDelayNanos;
+    private final Metrics.Gauge networkGauge;
 
     /** The longest wait in the transport's queues that was reported since the last sample. */
     private long transportDelayNanos;
@@ -51,7 +53,16 @@ final class LoadMonitor {
     private boolean isCongested;
     private long peakDelayNanos;
 
-    LoadMonitor(EventLoop loop, Metrics metrics, LongSupplier workerDelayNanos, FlushDelay flushDelay) {
+    LoadMonitor(
+            EventLoop loop,
+            Metrics metrics,
+            LongSupplier workerDelayNanos,
+            LongSupplier pingDelayNanos,
+            FlushDelay flushDelay) {
+        this.pingDelayNanos = pingDelayNanos;
+        networkGauge = metrics.getGauge(
+                "gateway_network_delay_microseconds",
+                "Mean queueing delay of round trips to workers, outside this gateway");
         this.flushDelay = flushDelay;
         meanGauge = metrics.getGauge(
                 "gateway_mean_queue_delay_microseconds", "Mean queueing delay of the last seconds; it shows load");
@@ -114,7 +125,11 @@ final class LoadMonitor {
         meanGauge.set(TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
         meanFramesPerSample += (frameCount - meanFramesPerSample) / MEAN_SAMPLE_COUNT;
         frameCount = 0;
-        flushDelay.applyLoad(meanDelayNanos, Math.round(meanFramesPerSample * 1e9 / SAMPLE_PERIOD_NANOS));
+        // An answer to a ping also waits for this event loop.
+        long networkDelayNanos = Math.max(0, pingDelayNanos.getAsLong() - meanDelayNanos);
+        networkGauge.set(TimeUnit.NANOSECONDS.toMicros(networkDelayNanos));
+        flushDelay.applyLoad(
+                meanDelayNanos, networkDelayNanos, Math.round(meanFramesPerSample * 1e9 / SAMPLE_PERIOD_NANOS));
         transportDelayNanos = 0;
         scheduleSamples(nowNanos);
     }
