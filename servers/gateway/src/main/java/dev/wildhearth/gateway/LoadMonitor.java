@@ -62,7 +62,7 @@ final class LoadMonitor {
         this.pingDelayNanos = pingDelayNanos;
         networkGauge = metrics.getGauge(
                 "gateway_network_delay_microseconds",
-                "Mean queueing delay of round trips to workers, outside this gateway");
+                "Mean queueing delay of round trips to workers, outside event loops");
         this.flushDelay = flushDelay;
         meanGauge = metrics.getGauge(
                 "gateway_mean_queue_delay_microseconds", "Mean queueing delay of the last seconds; it shows load");
@@ -125,8 +125,8 @@ final class LoadMonitor {
         meanGauge.set(TimeUnit.NANOSECONDS.toMicros(meanDelayNanos));
         meanFramesPerSample += (frameCount - meanFramesPerSample) / MEAN_SAMPLE_COUNT;
         frameCount = 0;
-        // An answer to a ping also waits for this event loop.
-        long networkDelayNanos = Math.max(0, pingDelayNanos.getAsLong() - meanDelayNanos);
+        // A ping also waits for this event loop and for that of a worker, which on a shared machine is as slow.
+        long networkDelayNanos = Math.max(0, pingDelayNanos.getAsLong() - 2 * meanDelayNanos);
         networkGauge.set(TimeUnit.NANOSECONDS.toMicros(networkDelayNanos));
         flushDelay.applyLoad(
                 meanDelayNanos, networkDelayNanos, Math.round(meanFramesPerSample * 1e9 / SAMPLE_PERIOD_NANOS));
