@@ -3,6 +3,7 @@ package dev.wildhearth.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.protocol.ClientFrame;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +28,7 @@ class DistantChangeTest {
 
     @Test
     void delaysOnlyDistantChangesAndOnlyUnderLoad() {
+        fixture.workers.forEach(worker -> worker.deadlineClockMillis = 1);
         assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
 
         fixture.runWithStalls(26, 12_000);
@@ -61,6 +63,47 @@ class DistantChangeTest {
     }
 
     @Test
+    void delaysAllChangesWhileRoundTripsToAllWorkersExceedTheirMinimum() {
+        fixture.workers.forEach(worker -> worker.deadlineClockMillis = 1);
+        fixture.runMillis(2000);
+
+        runWithReplyDelay(fixture.workers.subList(0, 2), 30, 12_000);
+        assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+
+        runWithReplyDelay(fixture.workers, 10, 12_000);
+        assertThat(measureVisibilityMillis(2)).isBetween(138, 145);
+        assertThat(measureVisibilityMillis(3)).isBetween(138, 145);
+
+        runWithReplyDelay(fixture.workers, 0, 12_000);
+        assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+    }
+
+    @Test
+    void keepsFlushDelaysWithDistantWorkers() {
+        runWithReplyDelay(fixture.workers, 30, 1000);
+        fixture.workers.forEach(worker -> worker.deadlineClockMillis = 1);
+
+        fixture.runMillis(12_000);
+
+        assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+    }
+
+    @Test
+    void adoptsLongerRouteToWorkersWithinTenMinutes() {
+        fixture.workers.forEach(worker -> worker.deadlineClockMillis = 1);
+        fixture.runMillis(2000);
+
+        runWithReplyDelay(fixture.workers, 10, 12_000);
+        assertThat(measureVisibilityMillis(3)).isBetween(138, 145);
+
+        for (int index = 0; index < 60; index++) {
+            viewer.sendFrame(ClientFrame.newBuilder().setPing(true));
+            fixture.runMillis(10_000);
+        }
+        assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+    }
+
+    @Test
     void measuresDistanceFromPlayersCurrentChunk() {
         viewer.moveTo(GatewayFixture.offsetSpawn(16));
 
@@ -86,6 +129,12 @@ class DistantChangeTest {
         fixture.runWithStalls(100, 100);
 
         assertThat(measureVisibilityMillis(3)).isBetween(48, 55);
+    }
+
+    private void runWithReplyDelay(List<FakeWorker> workers, int replyDelayMillis, int durationMillis) {
+        workers.forEach(worker -> worker.replyDelay = Duration.ofMillis(replyDelayMillis));
+        viewer.sendFrame(ClientFrame.newBuilder().setPing(true));
+        fixture.runMillis(durationMillis);
     }
 
     /** Makes the gateway send 500 frames a second to each of {@code pingers}. */

@@ -28,6 +28,9 @@ final class FakeWorker {
     /** Returns the reply that replaces running an edit, or null to run it. */
     Function<PlayerRequest.Edit, PlayerReply> interceptor = _ -> null;
 
+    /** The value in every reply, or 0 for none. */
+    long deadlineClockMillis;
+
     /** Whether the worker cannot commit, and so answers only pings. */
     boolean isStalled;
 
@@ -64,7 +67,7 @@ final class FakeWorker {
                                 .toList(),
                         false,
                         queueDelayMicros,
-                        0);
+                        deadlineClockMillis);
                 if (replyDelay.isZero()) {
                     connection.send(replies);
                 } else {
