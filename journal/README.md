@@ -67,6 +67,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Fan-out from gateways to players](design/fan-out.md)
 - [The gateway's event loop](design/gateway-loop.md)
 - [Fewer and cheaper frames](design/fewer-frames.md)
+- [Fewer frames while the network has queues](design/network-queues.md)
 - [The gateway's heap and its collections](design/gateway-memory.md)
 - [Gateways with 6,000 players](design/dense-gateways.md)
 - [Runs of 0.4.0 and 0.5.0 on an idle machine](design/idle-machine-runs.md)
