@@ -14,6 +14,7 @@ import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,6 +111,27 @@ public final class Workload {
 
     public void stopPlayers() {
         isStopped = true;
+    }
+
+    /** Waits for every edit's outcome without a total limit, but fails if a client with pending edits gets none within {@code maxGap}. */
+    public void drainBacklogs(Duration maxGap) {
+        var lastCounts = new HashMap<PlayerClient, Integer>();
+        var deadlinesNanos = new HashMap<PlayerClient, Long>();
+        while (clients.stream().anyMatch(client -> client.getSdk().getPendingEditCount() > 0)) {
+            long nowNanos = cluster.getSimulation().getNowNanos();
+            for (PlayerClient client : clients) {
+                int pendingCount = client.getSdk().getPendingEditCount();
+                if (pendingCount == 0 || pendingCount < lastCounts.getOrDefault(client, Integer.MAX_VALUE)) {
+                    lastCounts.put(client, pendingCount);
+                    deadlinesNanos.put(client, nowNanos + maxGap.toNanos());
+                } else if (nowNanos > requireNonNull(deadlinesNanos.get(client))) {
+                    throw new AssertionError(
+                            "liveness: a backlog does not shrink: client=%s pending_count=%d max_gap=%s"
+                                    .formatted(client, pendingCount, maxGap));
+                }
+            }
+            cluster.getSimulation().runFor(Duration.ofMillis(20));
+        }
     }
 
     /** Requires that every edit gets an outcome, every player can save an edit on all chunks, and machines step. */
