@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -35,6 +36,9 @@ final class EntityObserver implements ClientListener {
     private final SequencedSet<Long> openedIds = new LinkedHashSet<>();
 
     private long loginMillis;
+
+    /** Since when the view has had a stale entity without a break. */
+    private OptionalLong staleSinceMillis = OptionalLong.empty();
 
     EntityObserver(SimulatedCluster cluster) {
         clock = cluster::getClockMillis;
@@ -57,9 +61,12 @@ final class EntityObserver implements ClientListener {
         view.onEntityContainersRequested(entityIds);
     }
 
-    /** A redirect can come at any time, and makes the view stale until it is loaded again. */
-    boolean hasLoggedInRecently() {
-        return clock.getAsLong() - loginMillis < VIEW_LOAD_MILLIS;
+    /**
+     * A redirect can come at any time, and makes the view stale until it is loaded again. So can the gateway's change to
+     * another store, whose snapshots are stale until the other partitions have reached them.
+     */
+    boolean isReloading() {
+        return clock.getAsLong() - Math.max(loginMillis, staleSinceMillis.orElse(loginMillis)) < VIEW_LOAD_MILLIS;
     }
 
     @Override
@@ -69,6 +76,9 @@ final class EntityObserver implements ClientListener {
             trace.addCount("entity_frames", 1);
             shownIds.stream().filter(id -> !view.getEntities().containsKey(id)).forEach(lostIds::add);
             shownIds.addAll(view.getEntities().keySet());
+            boolean isCurrent =
+                    view.getEntities().values().stream().allMatch(entity -> view.isCurrent(entity.chunkId()));
+            staleSinceMillis = isCurrent ? OptionalLong.empty() : OptionalLong.of(staleSinceMillis.orElseGet(clock));
         }
     }
 

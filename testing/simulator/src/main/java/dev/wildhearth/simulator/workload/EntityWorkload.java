@@ -87,8 +87,8 @@ public final class EntityWorkload {
         StoredEntities stored = StoredEntities.readNearCenter(cluster);
         Map<Long, VisibleEntity> storedEntities = stored.entities();
         cluster.waitUntil(
-                () -> observers.values().stream().noneMatch(EntityObserver::hasLoggedInRecently),
-                () -> "clients keep logging in");
+                () -> observers.values().stream().noneMatch(EntityObserver::isReloading),
+                () -> "clients keep logging in or reloading chunks");
         observers.forEach((client, observer) -> {
             List<Long> lostIds = observer.getLostIds().stream()
                     .filter(id -> storedEntities.containsKey(id) && !travelerIds.contains(id))
