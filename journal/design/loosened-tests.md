@@ -79,6 +79,13 @@ Gateways stopped resending a blocked edit, so the test no longer had duplicates.
 The test reverts every edit and expects a new world. The workload had gained a rule that its selection omitted. The change added that
 rule, so more edits are reverted. Seeds, faults, limits and assertions are unchanged.
 
+## `EntityObserver`'s final check
+
+Seed 7361044 failed with a stale entity. 60 ms before the check, the gateway had moved a partition to another store, whose snapshots were one version ahead. Those chunks are
+rightly stale until the other partitions reach them, and the gateway had already reported them as current again. The first guess, a repeated fetch of an unchanged chunk, was wrong.
+
+The check now waits while a view has been stale for less than 1 s, as it did after a login. Its assertions are unchanged. With a gateway whose chunks never settle, 3 of 16 seeds fail.
+
 ## Tests that follow a changed product
 
 A model that wrote neither version judged these weaker than before. No change of a test alone restores them.
