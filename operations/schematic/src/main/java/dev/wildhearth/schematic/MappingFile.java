@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses a text or CSV file with two names on each line. */
+/** Parses a text or CSV file with two names on each line. Further columns are ignored if a header declares them. */
 final class MappingFile {
     /** {@code location} names the file and the line. */
     record Line(String source, String target, String location) {}
@@ -24,12 +24,15 @@ final class MappingFile {
     /** A colon or a hyphen belongs to a name only if more of the name follows. */
     private static final String NAME = "([\\w./]++(?:[:-]++[\\w./]++)*+(?:\\[[^\\]]*\\])?+)";
 
-    private static final Pattern ENTRY =
-            Pattern.compile(SEPARATOR + "*+" + NAME + SEPARATOR + "++" + NAME + SEPARATOR + "*+");
+    private static final String FURTHER_COLUMNS = "(?:" + SEPARATOR + "++(.+)|" + SEPARATOR + "*+)";
 
-    /** An empty row, a header, or Excel's declaration of its separator. */
-    private static final Pattern IGNORED_LINE = Pattern.compile(
-            "sep=.|" + SEPARATOR + "*+(?:(?:source|from)" + SEPARATOR + "++(?:target|to)" + SEPARATOR + "*+)?");
+    private static final Pattern ENTRY =
+            Pattern.compile(SEPARATOR + "*+" + NAME + SEPARATOR + "++" + NAME + FURTHER_COLUMNS);
+    private static final Pattern HEADER =
+            Pattern.compile(SEPARATOR + "*+(?:source|from)" + SEPARATOR + "++(?:target|to)" + FURTHER_COLUMNS);
+
+    /** An empty row, or Excel's declaration of its separator. */
+    private static final Pattern IGNORED_LINE = Pattern.compile("sep=.|" + SEPARATOR + "*+");
 
     private MappingFile() {}
 
@@ -52,6 +55,7 @@ final class MappingFile {
     static List<Line> parseLines(String text, String fileName) {
         var entries = new ArrayList<Line>();
         List<String> lines = text.replace("\uFEFF", "").lines().toList();
+        boolean hasFurtherColumns = false;
         for (int index = 0; index < lines.size(); index++) {
             String line = lines.get(index).split("#", 2)[0].toLowerCase(Locale.ROOT);
             String location = "file=%s line=%d".formatted(fileName, index + 1);
@@ -62,8 +66,13 @@ final class MappingFile {
             if (IGNORED_LINE.matcher(line).matches()) {
                 continue;
             }
+            Matcher header = HEADER.matcher(line);
+            if (header.matches()) {
+                hasFurtherColumns = header.group(1) != null;
+                continue;
+            }
             Matcher entry = ENTRY.matcher(line);
-            if (!entry.matches()) {
+            if (!entry.matches() || (entry.group(3) != null && !hasFurtherColumns)) {
                 throw new SchematicException(
                         "a line of the mapping must have two names, as in `minecraft:andesite = stone`, or start with #: %s text=%s"
                                 .formatted(location, line.strip().replaceAll("\\p{C}", "?")));

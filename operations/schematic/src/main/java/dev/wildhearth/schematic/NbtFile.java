@@ -1,5 +1,7 @@
 package dev.wildhearth.schematic;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -7,9 +9,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.EOFException;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -20,6 +25,7 @@ import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import net.kyori.adventure.nbt.BinaryTagIO;
 import net.kyori.adventure.nbt.CompoundBinaryTag;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes gzip-compressed NBT in bounded memory and time. The library limits the nesting to 512 levels. */
 final class NbtFile {
@@ -40,11 +46,11 @@ final class NbtFile {
             throw new SchematicException("the schematic does not exist, or is no regular file: file=" + file);
         }
         try (InputStream compressed = Files.newInputStream(file);
-                var input = new DataInputStream(new ValueCounter(new BufferedInputStream(
-                        new DigestInputStream(new GZIPInputStream(compressed, BUFFER_BYTES), digest), BUFFER_BYTES)))) {
+                var input = new DataInputStream(new BufferedInputStream(
+                        new DigestInputStream(new GZIPInputStream(compressed, BUFFER_BYTES), digest), BUFFER_BYTES))) {
             // The library counts two bytes for each character, and eight for each element of a list.
             long maxBytes = Math.min(MAX_BYTES, Long.BYTES * MAX_DEFLATE_RATIO * Files.size(file));
-            CompoundBinaryTag root = BinaryTagIO.reader(maxBytes).read((DataInput) input);
+            CompoundBinaryTag root = BinaryTagIO.reader(maxBytes).read(ValueCounter.wrapInput(input));
             // Reaching the end verifies the checksum.
             if (input.read() >= 0) {
                 throw new IOException("data follows the root tag");
@@ -82,30 +88,42 @@ final class NbtFile {
         }
     }
 
-    /** The library reads each type, length, name, number and byte array with one call. */
-    private static final class ValueCounter extends FilterInputStream {
+    /**
+     * Counts the values that the library reads. It allocates a list from its declared length, at every level of nesting, so
+     * that length is counted in advance. Only a list's header is a byte followed by an int.
+     */
+    private static final class ValueCounter implements InvocationHandler {
+        private static final int VALUES_PER_LIST_ELEMENT = 4;
+
+        private final DataInput input;
         private long valueCount;
+        private boolean followsByte;
 
-        ValueCounter(InputStream input) {
-            super(input);
+        private ValueCounter(DataInput input) {
+            this.input = input;
+        }
+
+        static DataInput wrapInput(DataInput input) {
+            return (DataInput) Proxy.newProxyInstance(
+                    DataInput.class.getClassLoader(), new Class<?>[] {DataInput.class}, new ValueCounter(input));
         }
 
         @Override
-        public int read() throws IOException {
-            countValue();
-            return in.read();
-        }
-
-        @Override
-        public int read(byte[] buffer, int offset, int length) throws IOException {
-            countValue();
-            return in.read(buffer, offset, length);
-        }
-
-        private void countValue() throws IOException {
-            if (++valueCount > MAX_VALUE_COUNT) {
+        public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
+            Object value;
+            try {
+                value = method.invoke(input, arguments);
+            } catch (InvocationTargetException e) {
+                throw requireNonNull(e.getCause());
+            }
+            valueCount += followsByte && method.getName().equals("readInt") && value instanceof Integer length
+                    ? 1 + (long) VALUES_PER_LIST_ELEMENT * Math.max(0, length)
+                    : 1;
+            followsByte = value instanceof Byte;
+            if (valueCount > MAX_VALUE_COUNT) {
                 throw new IOException("too many NBT values: max_value_count=" + MAX_VALUE_COUNT);
             }
+            return value;
         }
     }
 }

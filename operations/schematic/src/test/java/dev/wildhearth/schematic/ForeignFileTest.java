@@ -161,6 +161,7 @@ class ForeignFileTest {
             090000 00 00000100 | 00         | 1        | not valid NBT
             0a0000             | 0a0000     | 100000   | maximum depth
             090000             | 0900000001 | 100000   | maximum depth
+            090000             | 0900040000 | 100000   | too many NBT values
             0d0000             | 00         | 1        | not valid NBT
             00                 | 00         | 20000000 | data follows the root tag
             010000 00          | 01000000   | 12000000 | too many NBT values

@@ -30,6 +30,7 @@ class NameMappingTest {
                 "# Names\r\n\r\ntuff=stone # rock\r\n  furnace[facing=up, lit=true]\tstudio:lamp\r\n",
                 "source,target\rminecraft:tuff,stone\r,\r\"minecraft:furnace[lit=true,facing=up]\",studio:lamp,",
                 "sep=;\n\"From\";\"To\"\n;;\nMinecraft:Tuff;Stone;\nminecraft:furnace[lit=true];11000",
+                "source,target,note\ntuff,stone,\"dark, rough\"\nfurnace[lit=true],studio:lamp,",
                 "minecraft:tuff: wildhearth:stone\nfurnace[lit=true] ->\u00a0studio:lamp",
                 "tuff->stone\n\u201cfurnace[lit=true]\u201d => 'studio:lamp'"
             })
