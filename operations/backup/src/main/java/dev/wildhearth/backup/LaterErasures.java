@@ -25,7 +25,10 @@ public record LaterErasures(ErasureList list, List<Path> sources) {
         long instanceId = point.getBase().getManifest().world().instanceId();
         Optional<Path> sourceDirectory = point.getBase().findSourceDirectory();
         var candidates = new ArrayList<>(explicitSources);
-        candidates.add(backupDirectory);
+        // A signature covers all that a restore reads of a full backup.
+        if (new BackupTimelines(backupDirectory).hasSeries()) {
+            candidates.add(backupDirectory);
+        }
         sourceDirectory.ifPresent(candidates::add);
         ErasureList list = ErasureList.createEmpty(instanceId);
         var sources = new ArrayList<Path>();

@@ -11,11 +11,17 @@ import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.console.ClusterBackend;
 import dev.wildhearth.console.http.QueryParameters;
+import dev.wildhearth.launcher.AdminSession;
+import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.ErasureList;
 import dev.wildhearth.launcher.PlayerEraser;
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.system.CommandResult;
@@ -23,7 +29,9 @@ import dev.wildhearth.system.RunningCluster;
 import dev.wildhearth.system.TestClusters;
 import dev.wildhearth.testing.PluginJars;
 import dev.wildhearth.world.Ban;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.ResourceDelta;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -133,6 +141,7 @@ class PlayerDataIT {
 
             assertThat(RunningCluster.awaitResult(closure).getMessage()).isEqualTo(Ban.ERASED.reason());
             assertErased(cluster);
+            assertErasureStoresNoValue(cluster);
             assertThat(cluster.queryJson("audit --player 42").findValuesAsText("kind"))
                     .containsExactly("erasure");
             assertThat(cluster.runCommand("audit --player 7").assertSuccess()).contains("withheld", "email/7");
@@ -158,6 +167,55 @@ class PlayerDataIT {
         }
         Path movedRoot = Files.move(root, directory.resolve("moved"));
         assertRestoreSources(TestClusters.formatRestoreCommand(movedRoot) + " --load-on-hosts", earlierPosition);
+    }
+
+    @Test
+    void erasesOnlyAfterFinalizationAndAlsoInAnEarlierBackup() throws IOException {
+        Path root = directory.resolve("world");
+        Path backup = directory.resolve("backup");
+        Path template = directory.resolve("template");
+        CommandResult.runCommand(
+                        template,
+                        "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
+                                + TestClusters.LAYOUT_OPTIONS)
+                .assertSuccess();
+        ClusterInitializer.initializeCluster(
+                root, new ClusterDirectory(template).loadConfig(), ErasedPlayers.CLUSTER_VERSION - 1);
+        try (var cluster = new RunningCluster(root)) {
+            RunningCluster.saveEdit(
+                    cluster.connectPlayer(cluster.issueToken(42)),
+                    Actions.grantItems(List.of(Actions.createItems(NaturalBlocks.STONE, 5)), 0, 0));
+            RunningCluster.saveEdit(
+                    cluster.connectPlayer(cluster.issueToken(7)),
+                    Actions.grantItems(List.of(Actions.createItems(NaturalBlocks.STONE, 2)), 0, 0));
+            cluster.runCommand("backup create", "--output", backup).assertSuccess();
+            assertThat(cluster.runCommand("player export --player 42").assertSuccess())
+                    .contains("audit_trimmed_until");
+            cluster.runCommand("player erase --player 42 --apply").assertFailure("required_version=2");
+            assertThat(root.resolve(ErasureList.FILE_NAME)).doesNotExist();
+            cluster.runCommand("cluster finalize").assertSuccess();
+
+            // This store receives the erasure from the log or a peer, and is then one of only two copies.
+            List<NodeId> stores = cluster.getCluster().getConfig().getNodes(Role.CHUNKSTORE);
+            cluster.getCluster().killNodes(stores.subList(0, 1));
+            cluster.runCommand("player erase --player 42 --apply").assertSuccess();
+            cluster.getCluster().startNodes(stores.subList(0, 1));
+            cluster.waitForJson(
+                    "cluster status",
+                    status -> status.at("/world/fully_replicated").asBoolean());
+            cluster.runCommand("world compare").assertSuccess();
+            cluster.getCluster().killNodes(stores.subList(1, 2));
+            assertErased(cluster);
+        }
+
+        Path restored = directory.resolve("restored");
+        CommandResult.runCommand(restored, TestClusters.formatRestoreCommand(root), backup)
+                .assertSuccess();
+        try (var cluster = new RunningCluster(restored)) {
+            assertThat(cluster.runCommand("player sync-erasures").assertSuccess())
+                    .contains("[42]");
+            assertErased(cluster);
+        }
     }
 
     /** The original cluster directory is gone. */
@@ -228,6 +286,20 @@ class PlayerDataIT {
                         .getDisconnect()
                         .getCode())
                 .isEqualTo(Disconnect.Code.BANNED);
+    }
+
+    /** Reads the stored deltas, which no command shows. */
+    private static void assertErasureStoresNoValue(RunningCluster cluster) {
+        var storedText = new StringBuilder();
+        AuditQuery query =
+                AuditQuery.ALL.withFilter(DeltaFilter.ALL.withRules(List.of(ResourceDelta.Cause.ERASURE_RULE_ID)));
+        AdminSession.open(cluster.getCluster())
+                .getStoreClient()
+                .scanAuditTrail(
+                        query,
+                        (_, record) -> storedText.append(new String(record.deltas(), StandardCharsets.ISO_8859_1)))
+                .join();
+        assertThat(storedText).contains("email/42").doesNotContain(EMAIL);
     }
 
     private static String readConsoleHistory(Path root) throws Exception {
