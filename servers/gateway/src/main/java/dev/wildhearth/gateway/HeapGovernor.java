@@ -19,7 +19,7 @@ final class HeapGovernor {
     /** The cache may fill the live data up to this part of the heap. */
     private static final int TARGET_PERCENT = 50;
 
-    /** Live data within this of the target do not shrink the cache, because each estimate has an error. */
+    /** Live data within this of the target change nothing, because each estimate has an error. */
     private static final int TOLERANCE_PERCENT = 5;
 
     /** An estimate can include a burst's queued messages, and a heap that needs no cycle for this long is not exhausted. */
@@ -66,7 +66,8 @@ final class HeapGovernor {
         if (cacheBytes > views.getCacheLimitBytes() || liveBytes > targetBytes + toleranceBytes) {
             views.limitCache(cacheBytes);
         }
-        State newState = cacheBytes > toleranceBytes
+        long requiredBytes = state == State.SUFFICIENT ? toleranceBytes : 2 * toleranceBytes;
+        State newState = cacheBytes > requiredBytes
                 ? State.SUFFICIENT
                 : cacheBytes > -toleranceBytes ? State.SHORT : State.EXHAUSTED;
         if (newState.severity > state.severity) {

@@ -50,13 +50,14 @@ class HeapShortageTest {
         TestClient newClient = fixture.createClient("2");
         newClient.hello.addFeatures(Feature.LOGIN_QUEUE);
         newClient.startLogin(0);
+        recordLiveHeap(43);
         fixture.runMillis(5000);
 
         assertThat(newClient.received.getQueuePosition()).isEqualTo(1);
         assertThat(newClient.received.getIsReady()).isFalse();
         assertThat(formerClient.tryLogIn(0)).isTrue();
 
-        recordLiveHeap(40);
+        recordLiveHeap(39);
         fixture.waitUntil(() -> newClient.received.getIsReady());
     }
 
