@@ -278,10 +278,10 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static int getSurplusWeight(NodeId nodeId) {
         return switch (nodeId.role()) {
             case LOCK, ADMIN -> 5;
-            case COMMITLOG -> 12;
-            case WORKER -> 10;
-            case GATEWAY -> 64;
-            case CHUNKSTORE -> 45;
+            case COMMITLOG -> 18;
+            case WORKER -> 12;
+            case GATEWAY -> 48;
+            case CHUNKSTORE -> 40;
         };
     }
 

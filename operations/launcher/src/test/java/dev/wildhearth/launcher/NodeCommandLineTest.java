@@ -65,9 +65,9 @@ class NodeCommandLineTest {
                 .distinct()
                 .toList();
 
-        // 85% of a further 1,153 MiB is 980, and the weights of that part add up to 196.
+        // 85% of a further 1,147 MiB is 975, and the weights of that part add up to 195.
         assertThat(computeHeapsMib(16_384, nodeIds)).startsWith(437, 1124, 3622, 1998, 749);
-        assertThat(computeHeapsMib(16_384 + 1153, nodeIds)).startsWith(462, 1184, 3847, 2318, 799);
+        assertThat(computeHeapsMib(16_384 + 1147, nodeIds)).startsWith(462, 1214, 3822, 2238, 809);
     }
 
     @Test
