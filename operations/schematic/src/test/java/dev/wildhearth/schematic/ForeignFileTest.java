@@ -100,7 +100,7 @@ class ForeignFileTest {
             ]":200                    | ]":201                             | palette lacks: index=200
             ]":200                    | ]":1                               | index twice
             ]":200                    | ]":-1                              | value=-1
-            1b,0b,0b],                | 1b,0b,-1b],                        | ends early
+            1b,0b,0b],                | 1b,0b,-1b],                        | fewer blocks
             "minecraft:stone":1       | "wildhearth:amulet":1              | no block
             [I;0,0,1]                 | [I;0,0,2]                          | outside the schematic
             [I;0,0,1]                 | [I;0,-1,1]                         | outside the schematic

@@ -9,6 +9,7 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Mutation.SetBlock;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -53,9 +54,13 @@ final class Section {
         for (int blockType : blockTypes) {
             isPresent[blockType] = true;
         }
-        int[] palette = IntStream.rangeClosed(0, maxBlockType)
-                .filter(blockType -> isPresent[blockType])
-                .toArray();
+        var presentTypes = new IntArrayList();
+        for (int blockType = 0; blockType <= maxBlockType; blockType++) {
+            if (isPresent[blockType]) {
+                presentTypes.add(blockType);
+            }
+        }
+        int[] palette = presentTypes.toIntArray();
         if (palette.length > MAX_PALETTE_SIZE) {
             var blocks = ByteBuffer.allocate(2 * BLOCK_COUNT).order(ByteOrder.LITTLE_ENDIAN);
             for (int blockType : blockTypes) {
