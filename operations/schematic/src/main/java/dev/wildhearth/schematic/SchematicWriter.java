@@ -40,6 +40,7 @@ public final class SchematicWriter {
     private static final int VALUES_PER_BLOCK_ENTITY = 48;
 
     private static final int VALUES_PER_ENTRY = 20;
+    private static final int BYTES_PER_VALUE = 16;
     private static final int SIDE = BlockPosition.CHUNK_SIDE;
 
     private final WorldBox box;
@@ -88,7 +89,9 @@ public final class SchematicWriter {
 
     private Summary writeFile(Path file) {
         chunks.values().forEach(this::addBlockEntities);
-        CompoundBinaryTag.Builder blocks = CompoundBinaryTag.builder().putByteArray("Data", encodeBlocks());
+        byte[] data = encodeBlocks();
+        requireImportableSize(data.length);
+        CompoundBinaryTag.Builder blocks = CompoundBinaryTag.builder().putByteArray("Data", data);
         CompoundBinaryTag.Builder palette = CompoundBinaryTag.builder();
         for (int index = 0; index < paletteTypes.size(); index++) {
             palette.putInt(mapping.selectName(paletteTypes.get(index), true), index);
@@ -208,14 +211,24 @@ public final class SchematicWriter {
         }
     }
 
-    private ListBinaryTag encodeBlockEntities() {
+    private void requireImportableSize(int blockBytes) {
         long valueCount = (long) VALUES_PER_ENTRY * paletteTypes.size() + VALUES_PER_BLOCK_ENTITY;
-        ListBinaryTag.Builder<CompoundBinaryTag> tags = ListBinaryTag.builder(BinaryTagTypes.COMPOUND);
+        long byteCount = blockBytes;
         for (BlockEntity entity : blockEntities.values()) {
             valueCount += VALUES_PER_BLOCK_ENTITY
                     + (long) VALUES_PER_ENTRY
                             * (entity.items().size() + entity.blockData().size());
-            requireSize("value_count", valueCount, NbtFile.MAX_VALUE_COUNT);
+            for (Map.Entry<String, byte[]> entry : entity.blockData().entrySet()) {
+                byteCount += (long) Character.BYTES * entry.getKey().length() + entry.getValue().length;
+            }
+        }
+        requireSize("value_count", valueCount, NbtFile.MAX_VALUE_COUNT);
+        requireSize("bytes", byteCount + BYTES_PER_VALUE * valueCount, NbtFile.MAX_BYTES);
+    }
+
+    private ListBinaryTag encodeBlockEntities() {
+        ListBinaryTag.Builder<CompoundBinaryTag> tags = ListBinaryTag.builder(BinaryTagTypes.COMPOUND);
+        for (BlockEntity entity : blockEntities.values()) {
             tags.add(entity.toTag(entity.container().isPresent() ? "minecraft:chest" : "wildhearth:block_data"));
         }
         return tags.build();
