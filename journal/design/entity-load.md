@@ -95,5 +95,5 @@ The run at full size was not repeated.
 ## Open
 
 - With 2,320 players on one gateway, entities took 38% of its event loop. A gateway also receives every container and machine delta of the chunks
-  within 4 of a viewer, and fetches their terrain a second time. A subscription to blocks and entities alone would remove both.
+  within 4 of a viewer, and fetches their terrain a second time. A subscription to blocks and entities alone would remove both. The second fetch is [gone since](entity-gateways.md).
 - `entity_view_error_count` does not see an entity that a reconnection drops and shows again, or one that never returns.
