@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.PredictedView;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.protocol.Position;
@@ -14,6 +15,7 @@ import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
 
 /** Players who edit the {@link Town}, move, open containers, reconnect and log in twice. */
 public final class Workload {
+    private static final int MAX_SETUP_ATTEMPTS = 20;
     private static final List<String> MACHINE_LABELS = List.of("forward", "backward");
 
     /** Time for every view to catch up after the last edit. */
@@ -84,10 +87,31 @@ public final class Workload {
                 Town.MACHINE_CHESTS.reversed().subList(0, 2),
                 true,
                 choices.drawElement(List.of(4, 50))));
-        actions.forEach(action -> submitAction(clients.getFirst(), action));
-        playerIds.forEach(playerId -> submitAction(clients.getFirst(), ActionGenerator.grantSupplies(playerId)));
-        waitUntilResolved();
+        playerIds.forEach(playerId -> actions.add(ActionGenerator.grantSupplies(playerId)));
+        saveSetup(actions);
         runStep();
+    }
+
+    /** Repeats the unsaved actions while any expires, as it may under a short edit deadline. Later ones can depend on it. */
+    private void saveSetup(List<Action> actions) {
+        List<Action> unsavedActions = actions;
+        for (int attemptIndex = 0; attemptIndex < MAX_SETUP_ATTEMPTS; attemptIndex++) {
+            var failedActions = new ArrayList<Action>();
+            var statuses = EnumSet.noneOf(EditResult.Status.class);
+            unsavedActions.forEach(action -> clients.getFirst().getSdk().submit(action, result -> {
+                countResult(action, result);
+                statuses.add(result.status());
+                if (!result.isSaved()) {
+                    failedActions.add(action);
+                }
+            }));
+            waitUntilResolved();
+            if (!statuses.contains(EditResult.Status.EXPIRED)) {
+                return;
+            }
+            unsavedActions = failedActions;
+        }
+        throw new AssertionError("liveness: the set-up expires repeatedly: unsaved_count=" + unsavedActions.size());
     }
 
     /** While {@code newIsPaused} is true, the players stay connected and start no further step. */
@@ -238,15 +262,16 @@ public final class Workload {
     }
 
     private void submitAction(PlayerClient client, Action action) {
-        client.getSdk().submit(action, result -> {
-            if (result.isSaved()) {
-                cluster.getTrace().addCount("saved." + ActionId.forNumber(action.actionId()), 1);
-            } else if (result.reason()
-                    .matches("(quota exceeded|missing permission|out of reach|.* another player):.*")) {
-                cluster.getTrace()
-                        .addCount("refused." + result.reason().split(":", 2)[0].replace(' ', '_'), 1);
-            }
-        });
+        client.getSdk().submit(action, result -> countResult(action, result));
+    }
+
+    private void countResult(Action action, EditResult result) {
+        if (result.isSaved()) {
+            cluster.getTrace().addCount("saved." + ActionId.forNumber(action.actionId()), 1);
+        } else if (result.reason().matches("(quota exceeded|missing permission|out of reach|.* another player):.*")) {
+            cluster.getTrace()
+                    .addCount("refused." + result.reason().split(":", 2)[0].replace(' ', '_'), 1);
+        }
     }
 
     private void replaceClosedClients() {

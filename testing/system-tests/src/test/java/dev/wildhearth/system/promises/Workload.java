@@ -91,7 +91,7 @@ final class Workload implements AutoCloseable {
     WorldState startLoad() {
         loop.execute(() -> tokens.keySet().forEach(playerId -> {
             RecordingClient client = connectPlayer(playerId);
-            OperationFactory.createSetup(playerId).forEach(setup -> client.submitOperation(setup, _ -> {}));
+            OperationFactory.createSetup(playerId).forEach(setup -> submitSetup(client, setup));
         }));
         waitForClients("setup outcomes", client -> client.isReady(0));
         WorldState initialState = readWorldState();
@@ -225,6 +225,15 @@ final class Workload implements AutoCloseable {
     @Override
     public void close() {
         runtime.close();
+    }
+
+    /** The first edits of a cold cluster can expire on a busy machine. */
+    private static void submitSetup(RecordingClient client, Operation setup) {
+        client.submitOperation(setup, result -> {
+            if (result.status() == EditResult.Status.EXPIRED) {
+                submitSetup(client, setup);
+            }
+        });
     }
 
     private void saveOwnerEdits(List<Action> actions) {
