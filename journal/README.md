@@ -134,6 +134,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Continuous backups, and restores to a moment](design/continuous-backup.md)
 - [The speed of backups and restores](design/backup-speed.md)
 - [Undo and running machines](design/undo.md)
+- [Import and export](design/import-export.md)
 - [The console's connection to the cluster](design/console.md)
 - [Exceptions of backups, undo and upgrades](design/exceptions-operator.md)
 - [New-user trial](design/new-user-trial.md)

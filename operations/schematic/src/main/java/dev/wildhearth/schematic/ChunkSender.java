@@ -5,9 +5,11 @@ import dev.wildhearth.cluster.edit.WorkerCaller;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.imports.ChunkImport;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,18 +30,26 @@ public final class ChunkSender {
     private static final Codec<ChunkImport> CHUNK_CODEC = Codecs.derive(ChunkImport.class);
 
     private final WorkerCaller<ImportProtocol.Request, ImportProtocol.Reply> workers;
+    private final EventLoop loop;
+    private final long nanosPerChunk;
     private final long runId;
     private final ArrayDeque<List<ChunkImport>> unsentBatches;
     private final Consumer<ImportProgress> onProgress;
     private final CompletableFuture<ImportProgress> result;
     private final List<CompletableFuture<?>> requests = new ArrayList<>();
     private ImportProgress progress = ImportProgress.NONE;
+    private long nextSendNanos;
+    private EventLoop.Timer sendTimer = () -> {};
 
     private ChunkSender(
             NodeContext context,
             List<List<ChunkImport>> batches,
+            int maxChunksPerSecond,
             Consumer<ImportProgress> onProgress,
             CompletableFuture<ImportProgress> result) {
+        loop = context.loop();
+        nanosPerChunk = Duration.ofSeconds(1).toNanos() / maxChunksPerSecond;
+        nextSendNanos = loop.getMonotonicNanos();
         this.onProgress = onProgress;
         this.result = result;
         unsentBatches = new ArrayDeque<>(batches);
@@ -57,10 +67,12 @@ public final class ChunkSender {
      * {@code onProgress} runs on its event loop.
      */
     public static CompletableFuture<ImportProgress> sendChunks(
-            NodeContext context, ImportPlan plan, Consumer<ImportProgress> onProgress) {
+            NodeContext context, ImportPlan plan, int maxChunksPerSecond, Consumer<ImportProgress> onProgress) {
         List<List<ChunkImport>> batches = createBatches(plan.chunks());
         var result = new CompletableFuture<ImportProgress>();
-        context.loop().execute(() -> new ChunkSender(context, batches, onProgress, result).sendRequests());
+        context.loop()
+                .execute(
+                        () -> new ChunkSender(context, batches, maxChunksPerSecond, onProgress, result).sendRequests());
         return result;
     }
 
@@ -87,7 +99,14 @@ public final class ChunkSender {
 
     private void sendRequests() {
         while (!result.isDone() && requests.size() < MAX_CONCURRENT_REQUESTS && !unsentBatches.isEmpty()) {
+            long nowNanos = loop.getMonotonicNanos();
+            if (nowNanos < nextSendNanos) {
+                sendTimer.cancel();
+                sendTimer = loop.schedule(Duration.ofNanos(nextSendNanos - nowNanos), this::sendRequests);
+                return;
+            }
             List<ChunkImport> batch = unsentBatches.remove();
+            nextSendNanos = nowNanos + nanosPerChunk * batch.size();
             CompletableFuture<ImportProtocol.Reply> request = workers.startRequest(
                     new ImportProtocol.Request(runId, batch), batch.getFirst().chunkId(), reply -> reply);
             requests.add(request);

@@ -63,8 +63,18 @@ public final class WorldImportCommand implements Callable<Integer> {
             description = "Changes the world, which cannot be reverted. Without it, prints a preview.")
     private boolean appliesChanges;
 
+    @Option(
+            names = "--max-chunks-per-second",
+            paramLabel = "N",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "Slows the import, so that it leaves more of the disks to players.")
+    private int maxChunksPerSecond = Integer.MAX_VALUE;
+
     @Override
     public Integer call() throws IOException {
+        if (maxChunksPerSecond < 1) {
+            throw new SchematicException("--max-chunks-per-second must be positive: value=" + maxChunksPerSecond);
+        }
         options.printReport(this::runImport);
         return CommandLine.ExitCode.OK;
     }
@@ -78,6 +88,7 @@ public final class WorldImportCommand implements Callable<Integer> {
             result = ChunkSender.sendChunks(
                             cluster.getAdminContext(),
                             plan,
+                            maxChunksPerSecond,
                             progress -> bar.showProgress(progress.countFinishedChunks()))
                     .join();
         } else {

@@ -44,7 +44,7 @@ record ImportOperator(SimulatedCluster cluster) {
     }
 
     CompletableFuture<ImportProgress> startImport(ImportPlan plan) {
-        return ChunkSender.sendChunks(cluster.startClientHost(), plan, _ -> {});
+        return ChunkSender.sendChunks(cluster.startClientHost(), plan, Integer.MAX_VALUE, _ -> {});
     }
 
     ImportProgress runImport(ImportPlan plan) {

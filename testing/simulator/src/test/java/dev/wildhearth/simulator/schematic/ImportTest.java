@@ -15,6 +15,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.schematic.ChunkSender;
 import dev.wildhearth.schematic.ImportPlan;
 import dev.wildhearth.schematic.ImportProgress;
 import dev.wildhearth.simulator.ScriptedWorld;
@@ -31,6 +32,7 @@ import dev.wildhearth.world.Terrain;
 import dev.wildhearth.world.imports.ImportCounts;
 import dev.wildhearth.world.undo.Conflict;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
@@ -186,6 +188,19 @@ class ImportTest {
         assertThat(world.countItems(CHEST, GOLD)).isEqualTo(50);
         assertThat(world.countItems(THIEF_ID, GOLD)).isZero();
         assertThat(operator.runImport(plan).earlierChunkCount()).isEqualTo(1);
+    }
+
+    @Test
+    void sendsNoMoreChunksThanItsRateAllows() {
+        ImportPlan plan = ImportOperator.createPlan(
+                "paced", new BlockPosition(0, 9, 0), new BlockPosition(127, 9, 127), _ -> STONE, _ -> List.of());
+
+        var result = ChunkSender.sendChunks(world.cluster.servers.startClientHost(), plan, 16, _ -> {});
+
+        // The last of four requests of 16 chunks leaves after 3 s.
+        assertThat(world.cluster.measureDuration(() -> world.cluster.waitUntil(result::isDone)))
+                .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(4));
+        assertThat(result.join().counts().chunkCount()).isEqualTo(64);
     }
 
     private List<String> listQuotaKeys() {

@@ -143,7 +143,7 @@ class ImportExportIT {
         var origin = new BlockPosition(OFFSET_BLOCKS, 0, OFFSET_BLOCKS);
         ImportPlan plan = ImportPlan.create(Schematic.readFile(file), mapping, cluster.getWorldSettings(), origin, "");
         var part = new ImportPlan(plan.box(), plan.chunks().subList(0, chunkCount), 0, 0);
-        RunningCluster.awaitResult(ChunkSender.sendChunks(cluster.getAdminContext(), part, _ -> {}));
+        RunningCluster.awaitResult(ChunkSender.sendChunks(cluster.getAdminContext(), part, Integer.MAX_VALUE, _ -> {}));
     }
 
     private void assertCopyEquals(RunningCluster cluster, Path original, String fileName) {
