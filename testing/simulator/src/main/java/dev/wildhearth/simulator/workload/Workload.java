@@ -137,12 +137,23 @@ public final class Workload {
         isStopped = true;
     }
 
-    /** Waits for every edit's outcome without a total limit, but fails if a client with pending edits gets none within {@code maxGap}. */
+    /**
+     * Waits for every edit's outcome. Fails if a client with pending edits gets none within {@code maxGap}, or if that takes
+     * longer than the liveness timeout plus one second for each edit of the longest backlog.
+     */
     public void drainBacklogs(Duration maxGap) {
+        Duration timeout = SimulatedCluster.LIVENESS_TIMEOUT.plusSeconds(clients.stream()
+                .mapToInt(client -> client.getSdk().getPendingEditCount())
+                .max()
+                .orElse(0));
+        long endNanos = cluster.getSimulation().getNowNanos() + timeout.toNanos();
         var lastCounts = new HashMap<PlayerClient, Integer>();
         var deadlinesNanos = new HashMap<PlayerClient, Long>();
         while (clients.stream().anyMatch(client -> client.getSdk().getPendingEditCount() > 0)) {
             long nowNanos = cluster.getSimulation().getNowNanos();
+            if (nowNanos > endNanos) {
+                throw new AssertionError("liveness: the backlogs shrink too slowly: timeout=" + timeout);
+            }
             for (PlayerClient client : clients) {
                 int pendingCount = client.getSdk().getPendingEditCount();
                 if (pendingCount == 0 || pendingCount < lastCounts.getOrDefault(client, Integer.MAX_VALUE)) {
