@@ -64,12 +64,15 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 5;
 
+    /** On a more crowded machine, nodes get {@link #FAST_COMPILATION_OPTIONS}. See journal/design/saturation.md. */
+    private static final int MAX_FULLY_OPTIMIZED_NODES_PER_CORE = 2;
+
     /** On fewer cores, the nodes evict each other from the CPU caches wherever they run. */
     private static final int MIN_PINNING_CORE_COUNT = 4;
 
     /**
-     * Each worker of a machine compiles the same code. These options nearly halve the optimizing compiler's time, and a
-     * worker that has a fraction of a core gains little from the omitted optimizations. See journal/design/warm-up.md.
+     * These options nearly halve the optimizing compiler's time, and a node that has a fraction of a core gains little
+     * from the omitted optimizations. See journal/design/warm-up.md.
      */
     private static final List<String> FAST_COMPILATION_OPTIONS = List.of(
             "-XX:FreqInlineSize=35",
@@ -129,9 +132,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         if (nodeId.role() == Role.WORKER) {
             // A worker rejects the edit whose rule has exhausted the heap, and then replaces its own process.
             command.add("-XX:-ExitOnOutOfMemoryError");
-            if (hasManyWorkers() && isCrowded()) {
-                command.addAll(FAST_COMPILATION_OPTIONS);
-            }
+        }
+        if (shouldCompileFast(nodeId)) {
+            command.addAll(FAST_COMPILATION_OPTIONS);
         }
         if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
             command.add("-XX:TieredStopAtLevel=1");
@@ -204,6 +207,12 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                 && computeHeapMib(nodeId) >= MIN_HUGE_PAGE_HEAP_MIB
                 && System.getenv(TUNABLES_VARIABLE) == null
                 && isOnPath("env");
+    }
+
+    /** Each worker of a machine compiles the same code, so workers qualify on a less crowded one. */
+    private boolean shouldCompileFast(NodeId nodeId) {
+        return machineNodes.size() > MAX_FULLY_OPTIMIZED_NODES_PER_CORE * settings.countCores()
+                || (nodeId.role() == Role.WORKER && hasManyWorkers() && isCrowded());
     }
 
     private boolean shouldPinEventLoops() {

@@ -157,11 +157,17 @@ class NodeCommandLineTest {
     }
 
     @Test
-    void reducesInliningOnlyForMoreThanFourWorkersOnCrowdedMachine() {
+    void reducesInliningForMoreThanFourWorkersOnCrowdedMachine() {
         assertThat(findInliningOption("0-7", createNodeIds(Role.WORKER, 5))).isEqualTo("-XX:FreqInlineSize=35");
         assertThat(findInliningOption("0-3", createNodeIds(Role.WORKER, 4))).isEqualTo("-XX:FreqInlineSize=100");
         assertThat(findInliningOption("0-9", createNodeIds(Role.WORKER, 5))).isEqualTo("-XX:FreqInlineSize=100");
         assertThat(findInliningOption("0-7", createNodeIds(Role.GATEWAY, 5))).isEqualTo("-XX:FreqInlineSize=100");
+    }
+
+    @Test
+    void reducesInliningInEveryRoleAboveTwoNodesPerCore() {
+        assertThat(findInliningOption("0-3", createNodeIds(Role.GATEWAY, 9))).isEqualTo("-XX:FreqInlineSize=35");
+        assertThat(findInliningOption("0-3", createNodeIds(Role.GATEWAY, 8))).isEqualTo("-XX:FreqInlineSize=100");
     }
 
     /** Returns the effective {@code FreqInlineSize} option of the first of {@code nodeIds}. */
