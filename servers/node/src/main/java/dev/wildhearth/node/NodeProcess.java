@@ -95,16 +95,9 @@ public final class NodeProcess {
         if (flags.contains("--pin-event-loops")) {
             // Few edits wait for a store, whose loop runs for milliseconds at a time.
             LoopPinner.startPinning(node.id().role() != Role.CHUNKSTORE);
-            // Only a gateway's loop always needs more than the half of a CPU that a busy neighbor leaves it.
-            boolean isPermitted = switch (node.id().role()) {
-                case GATEWAY ->
-                    runtime.submitTask(LoopPinner::tryRaiseCurrentPriority).join();
-                case WORKER ->
-                    runtime.submitTask(LoopPinner::tryRaiseCurrentPriorityAtSaturation)
-                            .join();
-                default -> true;
-            };
-            if (!isPermitted) {
+            // Only a gateway's loop needs more than the half of a CPU that a busy neighbor leaves it.
+            if (node.id().role() == Role.GATEWAY
+                    && !runtime.submitTask(LoopPinner::tryRaiseCurrentPriority).join()) {
                 LOGGER.info("the event loop keeps the normal priority; a higher one needs `ulimit -e 25` or root");
             }
         }

@@ -97,12 +97,6 @@ final class LinuxScheduler {
         return Long.parseLong(readThreadFile(threadId, "schedstat").split(" ", -1)[0]);
     }
 
-    /** Returns the time for which the thread has run or has waited for a CPU. */
-    static long readRunnableNanos(int threadId) throws IOException {
-        String[] fields = readThreadFile(threadId, "schedstat").split(" ", -1);
-        return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
-    }
-
     int readLastCpu(int threadId) throws IOException {
         return readStatField(threadId, PROCESSOR_FIELD_INDEX);
     }

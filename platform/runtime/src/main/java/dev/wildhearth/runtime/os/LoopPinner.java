@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +28,8 @@ public final class LoopPinner {
     /** A tenth of the default, and longer than most iterations of a loop. See journal/design/pacing.md. */
     private static final Duration SHORT_TIME_SLICE = Duration.ofNanos(300_000);
 
-    /** Like priorities themselves, these belong to the process. */
-    private static final List<SaturationPriority> SATURATION_PRIORITIES = new CopyOnWriteArrayList<>();
+    /** Three times the normal weight, so three quarters of a CPU beside one busy thread. */
+    private static final int RAISED_NICE_VALUE = -5;
 
     private final boolean hasShortSlices;
     private final Set<Integer> shortSliceThreadIds = new HashSet<>();
@@ -62,20 +61,7 @@ public final class LoopPinner {
             return false;
         }
         try {
-            LinuxScheduler.setNiceValue(LinuxScheduler.getCurrentThreadId(), SaturationPriority.RAISED_NICE_VALUE);
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    /** Like {@link #tryRaiseCurrentPriority}, but only for the times at which the calling event loop is saturated. */
-    public static boolean tryRaiseCurrentPriorityAtSaturation() {
-        if (!LinuxScheduler.IS_AVAILABLE) {
-            return false;
-        }
-        try {
-            SATURATION_PRIORITIES.add(SaturationPriority.createForThread(LinuxScheduler.getCurrentThreadId()));
+            LinuxScheduler.setNiceValue(LinuxScheduler.getCurrentThreadId(), RAISED_NICE_VALUE);
             return true;
         } catch (IOException _) {
             return false;
@@ -129,9 +115,6 @@ public final class LoopPinner {
                 Thread.sleep(policy.isPinning() ? PINNED_SAMPLE_INTERVAL : UNPINNED_SAMPLE_INTERVAL);
                 long elapsedNanos = System.nanoTime() - sampleNanos;
                 sampleNanos += elapsedNanos;
-                for (SaturationPriority priority : SATURATION_PRIORITIES) {
-                    priority.sampleThread(elapsedNanos);
-                }
                 assignCpus(measureCpuLoads(elapsedNanos), elapsedNanos);
             } catch (IOException e) {
                 LOGGER.debug("skipping a sample; a thread may have exited", e);
