@@ -68,7 +68,7 @@ public final class EditDriver implements LoadDriver {
         Stream<LoadLevel> levels = context.trial().workload() == Workload.TOWN
                 ? Stream.of(
                         createLevel(256, 32),
-                        createLevel(2048, 6),
+                        createLevel(768, 6),
                         createLevel(1024, 6),
                         createLevel(1024, 16),
                         createLevel(512, 32),
