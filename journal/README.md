@@ -95,6 +95,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [New processes under full load](design/warm-up.md)
 - [Restarts by the queueing delay, and default heaps](design/restarts.md)
 - [Deferring the optimizing compiler](design/deferred-optimization.md)
+- [Who gets the cores at saturation](design/saturation.md)
 - [Documented exceptions of latency and overload](design/exceptions-overload.md)
 
 ### Cost and scale
@@ -104,7 +105,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Generated codecs](design/generated-codecs.md)
 - [Scheduling 25 JVMs on 16 cores](design/scheduling.md)
 - [Garbage collectors and huge pages](design/garbage-collectors.md)
-- [Peak edit throughput](design/throughput.md)
+- [Peak edit throughput](design/throughput.md), and [why it fell](design/peak-regression.md)
 - [Workloads that nobody tuned for](design/untuned-workloads.md)
 - [The tenfold state on one machine](design/tenfold-state.md)
 - [The leaders under the load of 120,000 players](design/tenfold-leaders.md)
