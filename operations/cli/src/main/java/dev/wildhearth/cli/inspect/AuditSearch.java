@@ -69,7 +69,8 @@ final class AuditSearch implements AuditScan.Listener {
                                 match.cursor().position(),
                                 match.wallClockMillis(),
                                 match.delta(),
-                                mutation -> withheld.withholdsValue(match.delta(), mutation)))
+                                withheld.createFilter(
+                                        match.delta(), match.cursor().position())))
                         .toList(),
                 matchCount,
                 matchCount > limit ? matches.element().cursor().toString() : null,

@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.launcher.AdminSession;
+import dev.wildhearth.world.EntityMutations;
 import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NamedResource;
@@ -16,8 +17,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,10 +27,38 @@ import java.util.stream.Stream;
  * undos repeat, and all earlier values of the keys and records that an erase rule cleared.
  */
 final class WithheldValues implements AuditScan.Listener {
-    /** {@code blockIndex} is also an entity's key, and -1 for custom data. */
+    private static final int NO_BLOCK_INDEX = -1;
+
+    /** For an entity's data, {@code resourceId} is the entity, because each crossing repeats its values in another chunk. */
     private record DataKey(ResourceId resourceId, int blockIndex, String name) {}
 
     private record DataValue(DataKey key, ByteBuffer bytes) {}
+
+    /** Converts the mutations and inverses of {@code delta}. One edit can give an entity's key to several entities in turn. */
+    private record ValueReader(ResourceDelta delta, Map<Integer, Set<Long>> entityIdsByKey) {
+        static ValueReader of(ResourceDelta delta) {
+            return new ValueReader(
+                    delta,
+                    streamWithInverses(delta)
+                            .filter(mutation -> EntityMutations.findEntityId(mutation) != EntityMutations.NO_ID)
+                            .collect(Collectors.groupingBy(
+                                    EntityMutations::findEntityKey,
+                                    Collectors.mapping(EntityMutations::findEntityId, Collectors.toSet()))));
+        }
+
+        Stream<DataValue> streamValues(Mutation mutation) {
+            return switch (mutation) {
+                case Mutation.SetCustomData set ->
+                    Stream.of(createValue(delta.resourceId(), NO_BLOCK_INDEX, set.key(), set.value()));
+                case Mutation.SetBlockData set ->
+                    Stream.of(createValue(delta.resourceId(), set.blockIndex(), set.key(), set.value()));
+                case Mutation.SetEntityData set ->
+                    entityIdsByKey.getOrDefault(set.entityKey(), Set.of()).stream()
+                            .map(id -> createValue(ResourceId.ofEntity(id), NO_BLOCK_INDEX, set.key(), set.value()));
+                default -> Stream.empty();
+            };
+        }
+    }
 
     private final ErasedPlayers erasedPlayers;
 
@@ -38,21 +67,22 @@ final class WithheldValues implements AuditScan.Listener {
 
     private final Set<DataValue> writtenValues = new HashSet<>();
 
-    /** The resource's version after the last erasure that wrote a key. */
-    private final Map<DataKey, Long> erasureVersions = new HashMap<>();
+    /** The log position of the last erasure that wrote a key. */
+    private final Map<DataKey, Long> erasurePositions = new HashMap<>();
 
     private WithheldValues(ErasedPlayers erasedPlayers) {
         this.erasedPlayers = erasedPlayers;
     }
 
-    /** If a player was erased, it reads the whole trail of those resources of {@code shownDeltas} whose data changed. */
+    /** If a player was erased, it reads the whole trail of those resources and entities of {@code shownDeltas} whose data changed. */
     static WithheldValues findValues(
             AdminSession session, ErasedPlayers erasedPlayers, List<ResourceDelta> shownDeltas) {
         var values = new WithheldValues(erasedPlayers);
         if (!erasedPlayers.playerIds().isEmpty()) {
             for (ResourceDelta delta : shownDeltas) {
-                Stream.concat(delta.mutations().stream(), delta.decodeInverses().stream())
-                        .forEach(mutation -> toValue(delta, mutation).ifPresent(values.shownValues::add));
+                streamWithInverses(delta)
+                        .flatMap(ValueReader.of(delta)::streamValues)
+                        .forEach(values.shownValues::add);
             }
         }
         Set<ResourceId> resourceIds = values.shownValues.stream()
@@ -69,48 +99,52 @@ final class WithheldValues implements AuditScan.Listener {
         return values;
     }
 
-    /** {@code mutation} is one of {@code delta}, or an inverse. */
-    boolean withholdsValue(ResourceDelta delta, Mutation mutation) {
-        return toValue(delta, mutation)
-                .filter(value -> (value.bytes().hasRemaining() && writtenValues.contains(value))
-                        || delta.version() < erasureVersions.getOrDefault(value.key(), 0L)
-                        || delta.version()
-                                < erasureVersions.getOrDefault(
-                                        new DataKey(delta.resourceId(), -1, NamedResource.NAME_KEY), 0L)
-                        // An undo's journal has the locations of the edits that it reverted.
-                        || (delta.resourceId().equals(JournalEntry.RESOURCE_ID)
-                                && !erasedPlayers.playerIds().isEmpty()))
-                .isPresent();
+    /** Returns the test for the mutations and inverses of {@code delta}, which was saved at {@code position}. */
+    Predicate<Mutation> createFilter(ResourceDelta delta, long position) {
+        if (erasedPlayers.playerIds().isEmpty()) {
+            return _ -> false;
+        }
+        var reader = ValueReader.of(delta);
+        return mutation -> reader.streamValues(mutation).anyMatch(value -> isWithheld(value, position));
     }
 
     @Override
     public void onRecord(int partition, AuditRecord record) {
         for (ResourceDelta delta : record.decodeDeltas()) {
             if (erasedPlayers.hidesDelta(delta)) {
-                delta.mutations()
-                        .forEach(mutation -> toValue(delta, mutation).ifPresent(value -> addWrite(delta, value)));
+                delta.mutations().stream()
+                        .flatMap(ValueReader.of(delta)::streamValues)
+                        .forEach(value -> addWrite(delta, record.position(), value));
             }
         }
     }
 
-    private void addWrite(ResourceDelta delta, DataValue value) {
+    private boolean isWithheld(DataValue value, long position) {
+        ResourceId resourceId = value.key().resourceId();
+        return (value.bytes().hasRemaining() && writtenValues.contains(value))
+                || isErasedSince(value.key(), position)
+                || isErasedSince(new DataKey(resourceId, NO_BLOCK_INDEX, NamedResource.NAME_KEY), position)
+                // An undo's journal has the locations of the edits that it reverted.
+                || resourceId.equals(JournalEntry.RESOURCE_ID);
+    }
+
+    private boolean isErasedSince(DataKey key, long position) {
+        return position <= erasurePositions.getOrDefault(key, -1L);
+    }
+
+    private void addWrite(ResourceDelta delta, long position, DataValue value) {
         if (delta.cause().isErasure()) {
-            erasureVersions.put(value.key(), delta.version());
+            erasurePositions.merge(value.key(), position, Math::max);
         } else if (shownValues.contains(value)) {
             writtenValues.add(value);
         }
     }
 
-    private static Optional<DataValue> toValue(ResourceDelta delta, Mutation mutation) {
-        return switch (mutation) {
-            case Mutation.SetCustomData set -> createValue(delta, -1, set.key(), set.value());
-            case Mutation.SetBlockData set -> createValue(delta, set.blockIndex(), set.key(), set.value());
-            case Mutation.SetEntityData set -> createValue(delta, set.entityKey(), set.key(), set.value());
-            default -> Optional.empty();
-        };
+    private static Stream<Mutation> streamWithInverses(ResourceDelta delta) {
+        return Stream.concat(delta.mutations().stream(), delta.decodeInverses().stream());
     }
 
-    private static Optional<DataValue> createValue(ResourceDelta delta, int blockIndex, String name, byte[] bytes) {
-        return Optional.of(new DataValue(new DataKey(delta.resourceId(), blockIndex, name), ByteBuffer.wrap(bytes)));
+    private static DataValue createValue(ResourceId resourceId, int blockIndex, String name, byte[] bytes) {
+        return new DataValue(new DataKey(resourceId, blockIndex, name), ByteBuffer.wrap(bytes));
     }
 }

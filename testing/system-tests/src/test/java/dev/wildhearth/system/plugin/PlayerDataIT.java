@@ -50,11 +50,16 @@ import org.junit.jupiter.api.io.TempDir;
 class PlayerDataIT {
     private static final int STORE_ACTION_ID = 4000;
     private static final int COPY_ACTION_ID = 4001;
+    private static final int SPAWN_ACTION_ID = 4003;
+    private static final int MOVE_ACTION_ID = 4004;
     private static final String EMAIL = "player42@example.com";
     private static final String ENCODED_EMAIL =
             Base64.getEncoder().encodeToString(EMAIL.getBytes(StandardCharsets.UTF_8));
 
-    /** One action stores its payload in the actor's record, a shared record and a block. The other copies player 42's entry. */
+    /**
+     * The actions store their payload in the actor's record, a shared record and a block; copy player 42's entry; spawn an
+     * entity with the payload; and copy that entity's value to another key and move it to the next chunk.
+     */
     private static final String PLUGIN_SOURCE = """
             import dev.wildhearth.api.*;
             import dev.wildhearth.world.*;
@@ -74,10 +79,22 @@ class PlayerDataIT {
                         CustomData directory = transaction.getRecord("directory").getData();
                         directory.setValue("copy/42", directory.getValue("email/42"));
                     }));
+                    registry.addAction(4003, createRule((email, transaction) -> transaction
+                            .spawnEntity(1, EntityPosition.ofBlock(SIGN), Entity.NO_OWNER).getData().setValue("name", email)));
+                    registry.addAction(4004, createRule((_, transaction) -> listEntities(transaction).forEach(entity -> {
+                        entity.getData().setValue("copy/42", entity.getData().getValue("name"));
+                        entity.teleportTo(entity.getPosition().addBlocks(16, 0, 0));
+                    })));
+                    registry.addEraseRule(4005, transaction -> listEntities(transaction)
+                            .forEach(entity -> entity.getData().removeValue("copy/" + transaction.getActor().playerId())));
                     registry.addEraseRule(4002, transaction -> transaction.findRecord("directory").ifPresent(directory -> {
                         directory.getData().removeValue("email/" + transaction.getActor().playerId());
                         directory.getData().removeValue("copy/" + transaction.getActor().playerId());
                     }));
+                }
+
+                static java.util.List<Entity> listEntities(Transaction transaction) {
+                    return transaction.listEntities(SIGN, new BlockPosition(60, 241, 21));
                 }
 
                 static Rule<byte[], ActionTransaction> createRule(BiConsumer<byte[], ActionTransaction> body) {
@@ -123,6 +140,9 @@ class PlayerDataIT {
             RunningCluster.saveEdit(player, createAction(STORE_ACTION_ID, EMAIL));
             RunningCluster.saveEdit(other, createAction(COPY_ACTION_ID, ""));
             RunningCluster.saveEdit(other, createAction(STORE_ACTION_ID, "other@example.com"));
+            RunningCluster.saveEdit(player, createAction(SPAWN_ACTION_ID, EMAIL));
+            RunningCluster.saveEdit(other, createAction(MOVE_ACTION_ID, ""));
+            RunningCluster.saveEdit(other, createAction(MOVE_ACTION_ID, ""));
             RunningCluster.saveEdit(
                     player, Actions.grantItems(List.of(Actions.createItems(NaturalBlocks.STONE, 5)), 0, 0));
             RunningCluster.saveEdit(
@@ -145,6 +165,10 @@ class PlayerDataIT {
             assertThat(cluster.queryJson("audit --player 42").findValuesAsText("kind"))
                     .containsExactly("erasure");
             assertThat(cluster.runCommand("audit --player 7").assertSuccess()).contains("withheld", "email/7");
+            // Neither the player nor the erasure has changed this chunk, which the entity has passed through.
+            assertThat(cluster.runCommand("audit --area 2,1,1,1").assertSuccess())
+                    .contains("entity_removed", "withheld")
+                    .doesNotContain(ENCODED_EMAIL);
             assertThat(readConsoleHistory(root)).contains("\"7\"").doesNotContain("\"42\"");
             cluster.runCommand("undo --player 42 --since 1h").assertFailure("erased player");
             cluster.runCommand("player erase --player 42 --apply").assertSuccess();
@@ -255,9 +279,9 @@ class PlayerDataIT {
         assertThat(export.at("/record/custom_data/email").asText()).isEqualTo(ENCODED_EMAIL);
         assertThat(export.at("/record/containers/0/slots/0/count").asInt()).isEqualTo(5);
         assertThat(export.at("/travel_origin/location").asText()).isNotEmpty();
-        assertThat(export.at("/plugin_data/0/name").asText()).isEqualTo("directory");
+        assertThat(export.at("/plugin_data/1/name").asText()).isEqualTo("directory");
         assertThat(export.required("plugin_data").findValuesAsText("value"))
-                .containsExactly(ENCODED_EMAIL, ENCODED_EMAIL);
+                .containsExactly(ENCODED_EMAIL, ENCODED_EMAIL, ENCODED_EMAIL);
         assertThat(export.required("audit_entries").findValuesAsText("resource"))
                 .contains("player(42)", "chunk(1,1)");
         cluster.runCommand("ban --player 8 --duration 1h --reason Spam").assertSuccess();
