@@ -3,7 +3,7 @@
 ## Problem
 
 `overload.yaml` at bc68eb86 failed 3.3% of the edits of its phase `capacity`, on an idle machine. An earlier build had failed 8 in a million. Later phases saved 1.4 times as much, so the cluster
-had the capacity, but not yet: 14 JVMs on four cores were still compiling 70 s after their start. The p99 of `recovered_again`, which had been 305 to 440 ms, was 73 to 142 in that run, and that of `recovered` 215 to 273.
+had the capacity, but not yet. In the runs below, the 14 JVMs on four cores were still compiling after 70 s of load. The p99 of `recovered_again`, which had been 305 to 440 ms, was 73 to 142 in that run, and that of `recovered` 215 to 273.
 
 ## Where the time goes
 
@@ -45,6 +45,7 @@ The compilers' options were tried in separate runs, one each, with 22 s at 4,270
 | The same, and saturated workers at nice -5 | 1.7 s | 43% | 9,500 | 0.01 |
 
 Those options now apply above two nodes per core. An [earlier trial](restarts.md#compilers) put their cost at 3% of the steady CPU time, which `lean.yaml` pays too. The standard load has 1.6 nodes per core, and is unchanged.
+**This change rests on that one pair of runs.** A longer run with it alone held all invariants and did not recover from the crash, but was invalid: its bots read their frames 3.6 s late.
 
 ## Why the priority was removed
 
@@ -57,7 +58,12 @@ One run each of the standard load, on 16 cores of an idle machine with under 0.0
 | The 50 s around the power loss | 41%; 64%; 20% | 49%; 81%; 26% |
 
 So it nearly ends the failures of a cold start, and delays the recovery from a power loss by about 3 s, presumably because logins need the gateways' other threads and the stores. Neither run had recovered after 50 s.
-Its effect on `dense.yaml` was not measured. The commit "Remove the priority of saturated workers" reverts it. The next step is to repeat these runs, and to withhold the priority while players resume.
+
+The whole `overload.yaml`, on the idle machine with both changes, failed only 0.02% in `capacity`, **but never recovered:** 16% of the edits failed in `recovered`, and 6% in `recovered_again`.
+It also **violated `convergence`** ten times; the two violations that were read named one chunk, 107 versions behind. Visibility then had a p99 of 5.5 s, and `bench` records final views 3 s after the last edit, so they may only have been late.
+The logs were not kept, so that is not shown. Stores that the workers had starved would explain both results.
+
+The priority's effect on `dense.yaml` was not measured. The commit "Remove the priority of saturated workers" reverts it. A further attempt must not take time from stores or logins.
 
 ## What stands in the way
 
