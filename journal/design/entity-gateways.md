@@ -63,6 +63,15 @@ That split gave a gateway 2,232 MiB, a store 2,286 and a worker 490, which is be
 
 Budgets up to 16 GiB are unchanged, because [stores need their part](../bugs/hang-7.md) there. The normal priorities were not adopted: the quarter showed no gain, and the one full run had a stall of 4 s after its 100th second.
 
+With the final split, and the other changes up to e53dcc86, no measured edit failed and all invariants held. Both runs missed their latency limits.
+
+| Scenario | Worst p99, ms | Visibility p99, ms | Timeouts in the warm-up | Cores | Gateways' loops | A gateway's cycles | Steal, cores |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `survival.yaml` | 95; machine steps 200 | 228 | Seconds 8 to 18 | 16.3 | 0.70 to 0.73 | Every 14 s | 0.02 |
+| `dense.yaml` | 86 | 291 | The first 113 s | 14.9 | 0.72 | Every 8 s | 0.01 |
+
+`survival.yaml` had no view error by the corrected check. It uses over 4 cores more than the standard load's 11 to 12.
+
 ## A short heap
 
 Nothing bounded the players' state. The test is 4,000 scattered players who log in within 25 s at one gateway with 160 MiB, and `max_admission_delay` at 10 s.
