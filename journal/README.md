@@ -70,7 +70,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Fewer frames while the network has queues](design/network-queues.md)
 - [The gateway's heap and its collections](design/gateway-memory.md)
 - [Gateways with 6,000 players](design/dense-gateways.md)
-- [Runs of 0.4.0 and 0.5.0 on an idle machine](design/idle-machine-runs.md)
+- [Gateways under entities, and short heaps](design/entity-gateways.md)
 - [Limits that belong to the player](design/gateway-limits.md)
 - [TLS handshakes in a burst](design/handshakes.md)
 - [Pacing a connection by its receipts](design/link-pacing.md)
@@ -116,11 +116,14 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Leaders avoid steal time](design/leader-placement.md)
 - [Comparing with peers](design/compare.md)
 - [Final measurements](design/final-measurements.md)
+- [Runs of 0.4.0 and 0.5.0 on an idle machine](design/idle-machine-runs.md)
 
 ### Rules and plug-ins
 
 - [Interceptors, block events, content, terrain and movement](design/game-extensions.md)
 - [Named records, queries, messages and plug-in rollouts](design/records-and-rollouts.md)
+- [Entities](design/entities.md)
+- [The load of 30,000 mobs](design/entity-load.md)
 - [Containing plug-in rules without a change of thread](design/plug-in-isolation.md)
 - [Rules that do not terminate](design/rule-timeouts.md)
 - [What stored content and one player can make a worker spend](design/player-limits.md)
@@ -136,6 +139,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [The speed of backups and restores](design/backup-speed.md)
 - [Undo and running machines](design/undo.md)
 - [Import and export](design/import-export.md)
+- [Erasing a player](design/player-erasure.md)
 - [The console's connection to the cluster](design/console.md)
 - [Exceptions of backups, undo and upgrades](design/exceptions-operator.md)
 - [New-user trial](design/new-user-trial.md)
@@ -151,16 +155,13 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Faults on real processes](design/fault-runs.md)
 - [Independent promise check](design/promise-check.md)
 - [Promise check: regions, slow nodes and continuous backups](design/promise-check-continuous-backup.md)
-- [Entities](design/entities.md)
-- [The load of 30,000 mobs](design/entity-load.md)
-- [Erasing a player](design/player-erasure.md)
-- [Gateways under entities, and short heaps](design/entity-gateways.md)
 - [Tests that were changed after a failure](design/loosened-tests.md)
 - [The tree's layout, the archives, and concurrent checks](design/layout-and-checks.md)
 
 ## Bugs
 
-Each file in [`bugs/`](bugs) is named by the bug's id, such as `store-24.md`, and has its cause, fix and test.
+Each file in [`bugs/`](bugs) is named by the bug's id, such as `store-24.md`, and has its cause, fix and test. Some files cover several ids. Two bugs have no id:
+[a retained chunk in a view](bugs/retained-chunk-in-view.md), and [an erased player's entity data in `audit`](bugs/erased-entity-data-in-audit.md).
 
 | Prefix | Subject |
 |---|---|

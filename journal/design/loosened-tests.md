@@ -135,7 +135,7 @@ collections paused one worker for 1.6 s, and the session term is 1.5 s. The reco
 
 These need a correction for version 0.3.0. A model that wrote none of the corrections found them as strict as the originals.
 
-| Script in `repro/` | Correction |
+| Script | Correction |
 |---|---|
 | `backup/WorldDump.java` | `exportPage` takes a voter: `(pages, _) -> Optional.of(pages.getFirst())`. |
 | `rules/driver/Cases.java` | `createBid` sends both halves of the 64-bit auction id. |
