@@ -116,7 +116,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Leaders avoid steal time](design/leader-placement.md)
 - [Comparing with peers](design/compare.md)
 - [Final measurements](design/final-measurements.md)
-- [Runs of 0.4.0 and 0.5.0 on an idle machine](design/idle-machine-runs.md)
+- [Runs of 0.4.0 and 0.5.0 on an idle machine](design/idle-machine-runs.md), and [earlier figures](design/earlier-figures.md)
 
 ### Rules and plug-ins
 
