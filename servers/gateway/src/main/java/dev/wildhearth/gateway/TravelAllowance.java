@@ -4,15 +4,13 @@ import dev.wildhearth.protocol.RateLimit;
 
 /**
  * The distance that a player may still travel, kept in seconds at the speed limit. Unused time accumulates for
- * {@link #BURST_SECONDS}. A pause between two moves may have been a stalled link, so all of it counts, up to
- * {@link #MAX_SECONDS}, until the moves that the stall delayed have had time to arrive.
+ * {@link #BURST_SECONDS}. A pause between two moves may have been a stalled link, so all of it counts in
+ * addition, up to {@link #MAX_SECONDS}, until the moves that the stall delayed have had time to arrive. Those can include a
+ * whole burst.
  */
 final class TravelAllowance {
     static final double BURST_SECONDS = 3;
     static final double MAX_SECONDS = 30;
-
-    /** Moves from just before a stall arrive after it too. */
-    private static final double PAUSE_MARGIN_SECONDS = 1;
 
     private static final long BACKLOG_NANOS = 3_000_000_000L;
 
@@ -37,11 +35,10 @@ final class TravelAllowance {
         double pauseSeconds = (nowNanos - lastMoveNanos) / 1e9;
         if (awaitsFirstMove) {
             awaitsFirstMove = false;
-            boolean hasSurplus = balanceSeconds > BURST_SECONDS + PAUSE_MARGIN_SECONDS;
-            setCapacity(hasSurplus ? balanceSeconds + pauseSeconds : capacitySeconds, nowNanos);
+            setCapacity(Math.max(capacitySeconds, balanceSeconds + pauseSeconds), nowNanos);
         }
-        if (pauseSeconds + PAUSE_MARGIN_SECONDS > capacitySeconds || nowNanos - capacityEndNanos > 0) {
-            setCapacity(pauseSeconds + PAUSE_MARGIN_SECONDS, nowNanos);
+        if (pauseSeconds + BURST_SECONDS > capacitySeconds || nowNanos - capacityEndNanos > 0) {
+            setCapacity(pauseSeconds + BURST_SECONDS, nowNanos);
         }
         lastMoveNanos = nowNanos;
         balanceSeconds = Math.min(capacitySeconds, balanceSeconds + pauseSeconds);

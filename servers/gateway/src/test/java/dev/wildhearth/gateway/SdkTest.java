@@ -76,7 +76,8 @@ class SdkTest {
         player.client.moveTo(WireValues.toPosition(offsetSpawn(500)));
         fixture.runMillis(10_000);
 
-        assertThat(player.client.getPosition()).contains(WireValues.toPosition(offsetSpawn(60)));
+        // The burst of 3 s, and the pause between the login and the move.
+        assertThat(player.client.getPosition()).contains(WireValues.toPosition(offsetSpawn(61)));
         assertThat(player.frames).anyMatch(ServerFrame::hasCorrectedPosition);
     }
 

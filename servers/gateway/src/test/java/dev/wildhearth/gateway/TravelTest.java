@@ -65,6 +65,28 @@ class TravelTest {
         assertThat(client.received.hasCorrectedPosition()).isFalse();
     }
 
+    /** An SDK that catches up after waiting for edit credits spends 55 blocks at once, and then 20 a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1000, 2000, 8000})
+    void acceptsBurstThatStallDelayed(int stallMillis) {
+        TestClient client = fixture.logIn("1");
+        moveFor(5, () -> client.moveTo(SPAWN));
+        offsetX = 0;
+        fixture.runMillis(stallMillis);
+
+        offsetX += 55;
+        client.moveTo(offsetSpawn(offsetX));
+        for (int sentMillis = 200; sentMillis <= stallMillis + 5000; sentMillis += 200) {
+            fixture.runMillis(sentMillis > stallMillis ? 200 : 1);
+            offsetX += 4;
+            client.moveTo(offsetSpawn(offsetX));
+        }
+        fixture.runMillis(500);
+
+        assertThat(client.isClosed).isFalse();
+        assertThat(client.received.hasCorrectedPosition()).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {6, 29})
     void resumesAtRequestedPositionAfterSilentLossOfConnection(int lossSeconds) {
@@ -108,7 +130,8 @@ class TravelTest {
         client.moveTo(offsetSpawn(1000));
 
         fixture.waitUntil(client.received::hasCorrectedPosition);
-        assertThat(client.received.getCorrectedPosition().getX() - SPAWN.x()).isBetween(59, 60);
+        // The burst of 3 s, and the pause of 0.5 s before this move.
+        assertThat(client.received.getCorrectedPosition().getX() - SPAWN.x()).isBetween(69, 70);
     }
 
     @Test
