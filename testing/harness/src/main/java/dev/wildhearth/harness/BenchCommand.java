@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -50,7 +51,11 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Receives the reports, histories and logs.")
     private Path outputDirectory;
 
-    @Option(names = "--dir", paramLabel = "CLUSTER", description = "Uses this running cluster and changes its world.")
+    @Option(
+            names = "--dir",
+            paramLabel = "CLUSTER",
+            description = "Uses this running cluster and changes its world.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> clusterDirectory = Optional.empty();
 
     @Option(
@@ -63,7 +68,11 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private TemporaryClusterOptions temporaryCluster;
 
-    @Option(names = "--random-faults", paramLabel = "SEED", description = "Adds a random fault about every 12 s.")
+    @Option(
+            names = "--random-faults",
+            paramLabel = "SEED",
+            description = "Adds a random fault about every 12 s.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Long> randomFaultSeed = Optional.empty();
 
     @Option(names = "--shard-count", paramLabel = "N", description = "Bot processes; 0 to derive it from the scenario.")
@@ -73,14 +82,16 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--listen",
             paramLabel = "HOST:PORT",
             converter = AddressConverter.class,
-            description = "Starts no bots, and coordinates `bots` processes that connect to this address.")
+            description = "Starts no bots, and coordinates `bots` processes that connect to this address.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<InetSocketAddress> listenAddress = Optional.empty();
 
     @Option(
             names = "--external-faults",
             paramLabel = "FILE",
             description =
-                    "Injects none of the scenario's faults, and reads those of another tool from FILE afterwards.")
+                    "Injects none of the scenario's faults, and reads those of another tool from FILE afterwards.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> externalFaultsFile = Optional.empty();
 
     @Option(

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -68,19 +69,22 @@ public final class BotsCommand implements Callable<Integer> {
             names = "--coordinator",
             paramLabel = "FILE",
             description =
-                    "The access file of `bench --listen`, which supplies tokens and times and receives the results.")
+                    "The access file of `bench --listen`, which supplies tokens and times and receives the results.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> accessFile = Optional.empty();
 
     @Option(
             names = "--dir",
             paramLabel = "CLUSTER",
-            description = "Runs without a coordinator, and issues tokens with this cluster's key.")
+            description = "Runs without a coordinator, and issues tokens with this cluster's key.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> clusterDirectory = Optional.empty();
 
     @Option(
             names = "--start-time",
             paramLabel = "UNIX_SECONDS",
-            description = "With --dir, the start of the first phase.")
+            description = "With --dir, the start of the first phase.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Long> startUnixSeconds = Optional.empty();
 
     @Option(names = "--plugin", paramLabel = "JAR", description = "Loads plugin.bot_class from this jar. Repeatable.")
@@ -89,7 +93,8 @@ public final class BotsCommand implements Callable<Integer> {
     @Option(
             names = "--terrain",
             paramLabel = "JAR",
-            description = "The world's terrain plug-in, for placement.on_ground.")
+            description = "The world's terrain plug-in, for placement.on_ground.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> terrainJar = Optional.empty();
 
     /** Set by {@code bench} for its own shards, which write into its output directory and must end with it. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -22,7 +23,11 @@ public final class DemoCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--output", paramLabel = "DIR", description = "Keeps the reports, histories and logs in DIR.")
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            description = "Keeps the reports, histories and logs in DIR.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> outputDirectory = Optional.empty();
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "The first port; 0 for an unused range.")

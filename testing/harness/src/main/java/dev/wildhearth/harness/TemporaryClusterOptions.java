@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options that shape a run's own cluster. */
@@ -39,7 +40,11 @@ final class TemporaryClusterOptions {
     @Option(names = "--base-port", paramLabel = "PORT", description = "The first port; 0 for an unused range.")
     private int basePort;
 
-    @Option(names = "--world-cache", paramLabel = "DIR", description = "Keeps generated worlds in DIR and reuses them.")
+    @Option(
+            names = "--world-cache",
+            paramLabel = "DIR",
+            description = "Keeps generated worlds in DIR and reuses them.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> worldCache = Optional.empty();
 
     @Option(names = "--keep-data", description = "Keeps the stopped cluster in the output directory.")
@@ -48,16 +53,22 @@ final class TemporaryClusterOptions {
     @Option(
             names = "--land-claims",
             paramLabel = "JAR",
-            description = "Installs the land claims example, and claims each chunk with a container or conveyor.")
+            description = "Installs the land claims example, and claims each chunk with a container or conveyor.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> landClaimsJar = Optional.empty();
 
-    @Option(names = "--terrain", paramLabel = "JAR", description = "Creates the world with this terrain plug-in.")
+    @Option(
+            names = "--terrain",
+            paramLabel = "JAR",
+            description = "Creates the world with this terrain plug-in.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> terrainJar = Optional.empty();
 
     @Option(
             names = "--previous-release",
             paramLabel = "PATH",
-            description = "Starts the nodes from this archive, unpacked archive or jars.zip, for an `upgrade` fault.")
+            description = "Starts the nodes from this archive, unpacked archive or jars.zip, for an `upgrade` fault.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> previousRelease = Optional.empty();
 
     ClusterOptions toClusterOptions() {

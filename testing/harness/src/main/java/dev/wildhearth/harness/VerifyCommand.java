@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,13 +33,18 @@ public final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", arity = "1..*", description = "Output directories of `bench` and `bots`.")
     private List<Path> directories;
 
-    @Option(names = "--output", paramLabel = "DIR", description = "Also writes report.json and report.html.")
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            description = "Also writes report.json and report.html.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> outputDirectory = Optional.empty();
 
     @Option(
             names = "--dir",
             paramLabel = "CLUSTER",
-            description = "First restarts this cluster's storage and exports it into the first DIR.")
+            description = "First restarts this cluster's storage and exports it into the first DIR.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> clusterDirectory = Optional.empty();
 
     @Option(
@@ -49,10 +55,15 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--external-faults",
             paramLabel = "FILE",
-            description = "Lists the faults that another tool injected.")
+            description = "Lists the faults that another tool injected.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> externalFaultsFile = Optional.empty();
 
-    @Option(names = "--terrain", paramLabel = "JAR", description = "The terrain plug-in, if the world has one.")
+    @Option(
+            names = "--terrain",
+            paramLabel = "JAR",
+            description = "The terrain plug-in, if the world has one.",
+            showDefaultValue = Visibility.NEVER)
     private Optional<Path> terrainJar = Optional.empty();
 
     @Override
