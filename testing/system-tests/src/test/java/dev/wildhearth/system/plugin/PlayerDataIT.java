@@ -171,6 +171,7 @@ class PlayerDataIT {
                     .doesNotContain(ENCODED_EMAIL);
             assertThat(readConsoleHistory(root)).contains("\"7\"").doesNotContain("\"42\"");
             cluster.runCommand("undo --player 42 --since 1h").assertFailure("erased player");
+            assertThat(cluster.runCommand("unban --player 42").assertSuccess()).contains("still cannot log in");
             cluster.runCommand("player erase --player 42 --apply").assertSuccess();
             cluster.runCommand("world compare").assertSuccess();
             continuous.updateSeries();
