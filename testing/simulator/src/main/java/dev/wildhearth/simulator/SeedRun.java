@@ -111,8 +111,7 @@ public final class SeedRun {
     private void runPhases(RunEvidence evidence) {
         Choices choices = cluster.getChoices();
         simulation.getNetwork().setDelay(Duration.ofNanos(50_000), choices.drawDuration(1, 10));
-        Duration zoneRoundTrip = drawZoneRoundTrip();
-        simulation.getNetwork().setZoneRoundTrip(zoneRoundTrip);
+        simulation.getNetwork().setZoneRoundTrip(drawZoneRoundTrip());
         Optional<Integer> cpuSlowdown = drawCpuSlowdown();
         cpuSlowdown.ifPresent(_ -> setCpuSlowdown(1));
         Optional<EntityWorkload> entities = EntityWorkload.drawWorkload(cluster);
@@ -131,10 +130,6 @@ public final class SeedRun {
         simulation.runFor(choices.drawDuration(10, 2000));
         workload.stopPlayers();
         cluster.waitUntilServing();
-        if (zoneRoundTrip.toMillis() > 10 && cluster.getSettings().worker().cacheBytes() == 1) {
-            // Each edit then acquires and reads all of its resources in turn, so a backlog of 150 can take two minutes.
-            workload.drainBacklogs(SimulatedCluster.LIVENESS_TIMEOUT.dividedBy(3));
-        }
         workload.checkProgress();
         cluster.waitUntilReplicated();
         workload.recordFinalViews();

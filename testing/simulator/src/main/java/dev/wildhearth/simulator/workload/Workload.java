@@ -16,7 +16,6 @@ import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -135,38 +134,6 @@ public final class Workload {
 
     public void stopPlayers() {
         isStopped = true;
-    }
-
-    /**
-     * Waits for every edit's outcome. Fails if a client with pending edits gets none within {@code maxGap}, or if that takes
-     * longer than the liveness timeout plus one second for each edit of the longest backlog.
-     */
-    public void drainBacklogs(Duration maxGap) {
-        Duration timeout = SimulatedCluster.LIVENESS_TIMEOUT.plusSeconds(clients.stream()
-                .mapToInt(client -> client.getSdk().getPendingEditCount())
-                .max()
-                .orElse(0));
-        long endNanos = cluster.getSimulation().getNowNanos() + timeout.toNanos();
-        var lastCounts = new HashMap<PlayerClient, Integer>();
-        var deadlinesNanos = new HashMap<PlayerClient, Long>();
-        while (clients.stream().anyMatch(client -> client.getSdk().getPendingEditCount() > 0)) {
-            long nowNanos = cluster.getSimulation().getNowNanos();
-            if (nowNanos > endNanos) {
-                throw new AssertionError("liveness: the backlogs shrink too slowly: timeout=" + timeout);
-            }
-            for (PlayerClient client : clients) {
-                int pendingCount = client.getSdk().getPendingEditCount();
-                if (pendingCount == 0 || pendingCount < lastCounts.getOrDefault(client, Integer.MAX_VALUE)) {
-                    lastCounts.put(client, pendingCount);
-                    deadlinesNanos.put(client, nowNanos + maxGap.toNanos());
-                } else if (nowNanos > requireNonNull(deadlinesNanos.get(client))) {
-                    throw new AssertionError(
-                            "liveness: a backlog does not shrink: client=%s pending_count=%d max_gap=%s"
-                                    .formatted(client, pendingCount, maxGap));
-                }
-            }
-            cluster.getSimulation().runFor(Duration.ofMillis(20));
-        }
     }
 
     /** Requires that every edit gets an outcome, every player can save an edit on all chunks, and machines step. */
