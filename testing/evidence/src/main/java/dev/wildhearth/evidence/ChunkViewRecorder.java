@@ -6,10 +6,17 @@ import dev.wildhearth.checker.format.ResourceIds;
 import dev.wildhearth.client.ChunkUpdate;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.protocol.ChunkVersion;
+import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.PartStatuses;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.BlockPosition;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
 
 /**
@@ -23,6 +30,9 @@ final class ChunkViewRecorder {
     private final long playerId;
     /** By chunk id: the last version seen, above {@link #LOADED_BIT}. Unloaded chunks stay, to detect a decrease. */
     private final Long2LongOpenHashMap states = new Long2LongOpenHashMap();
+
+    /** The loaded chunks whose last status was stale. */
+    private final LongSet staleChunkIds = new LongOpenHashSet(0);
 
     ChunkViewRecorder(HistoryRecorder history, long playerId) {
         this.history = history;
@@ -47,19 +57,62 @@ final class ChunkViewRecorder {
         for (ChunkUpdate delta : frame.getChunkDeltas()) {
             recordDelta(delta);
         }
+        updateStaleChunks(frame);
+    }
+
+    ViewProgress computeProgress(Position position, int radiusChunks, int worldSideChunks) {
+        LongList chunkIds = listViewedChunks(position, radiusChunks, worldSideChunks);
+        return new ViewProgress(
+                chunkIds.longStream().map(chunkId -> states.get(chunkId) >> 1).sum(),
+                chunkIds.longStream().anyMatch(staleChunkIds::contains));
     }
 
     /** Records each chunk of the square view around {@code position}. Chunks outside it receive no deltas. */
     void recordFinalView(Position position, int radiusChunks, int worldSideChunks) {
+        listViewedChunks(position, radiusChunks, worldSideChunks).forEach(this::recordFinalChunk);
+    }
+
+    private static LongList listViewedChunks(Position position, int radiusChunks, int worldSideChunks) {
+        var chunkIds = new LongArrayList();
         int centerX = position.getX() / BlockPosition.CHUNK_SIDE;
         int centerZ = position.getZ() / BlockPosition.CHUNK_SIDE;
         for (int chunkX = Math.max(0, centerX - radiusChunks); chunkX <= centerX + radiusChunks; chunkX++) {
             for (int chunkZ = Math.max(0, centerZ - radiusChunks); chunkZ <= centerZ + radiusChunks; chunkZ++) {
                 if (Math.max(chunkX, chunkZ) < worldSideChunks) {
-                    recordFinalChunk(ResourceIds.ofChunk(chunkX, chunkZ));
+                    chunkIds.add(ResourceIds.ofChunk(chunkX, chunkZ));
                 }
             }
         }
+        return chunkIds;
+    }
+
+    private void updateStaleChunks(ReceivedFrame frame) {
+        ServerFrame fields = frame.getOtherFields();
+        if (fields.hasWelcome() && fields.getWelcome().getFeaturesList().contains(Feature.PART_STATUSES)) {
+            states.keySet().forEach(this::markStale);
+        }
+        if (!staleChunkIds.isEmpty()) {
+            frame.getChunkSnapshots().forEach(chunk -> clearStatus(chunk.getChunkX(), chunk.getChunkZ()));
+            fields.getConfirmedChunksList().forEach(chunk -> clearStatus(chunk.getChunkX(), chunk.getChunkZ()));
+            fields.getUnloadedChunksList().forEach(chunk -> clearStatus(chunk.getChunkX(), chunk.getChunkZ()));
+        }
+        PartStatuses report = fields.getPartStatuses();
+        for (int index = 0; index + 1 < report.getCurrentChunksCount(); index += 2) {
+            clearStatus(report.getCurrentChunks(index), report.getCurrentChunks(index + 1));
+        }
+        for (int index = 0; index + 1 < report.getStaleChunksCount(); index += 2) {
+            markStale(ResourceIds.ofChunk(report.getStaleChunks(index), report.getStaleChunks(index + 1)));
+        }
+    }
+
+    private void markStale(long chunkId) {
+        if ((states.get(chunkId) & LOADED_BIT) != 0) {
+            staleChunkIds.add(chunkId);
+        }
+    }
+
+    private void clearStatus(int chunkX, int chunkZ) {
+        staleChunkIds.remove(ResourceIds.ofChunk(chunkX, chunkZ));
     }
 
     private void recordFinalChunk(long chunkId) {

@@ -39,6 +39,7 @@ public final class PlayerRecorder implements ClientListener {
 
     private Welcome welcome = Welcome.getDefaultInstance();
     private boolean hasFinalView;
+    private boolean isInventoryStale;
 
     PlayerRecorder(HistoryRecorder history, long playerId, Permissions permissions) {
         this.permissions = permissions;
@@ -61,6 +62,12 @@ public final class PlayerRecorder implements ClientListener {
         containers.values().forEach(ContainerViewRecorder::recordFinalView);
     }
 
+    public ViewProgress computeProgress(Position position) {
+        ViewProgress blocks =
+                chunks.computeProgress(position, welcome.getViewRadiusChunks(), welcome.getWorldSideChunks());
+        return new ViewProgress(blocks.blockVersionSum(), blocks.isStale() || isInventoryStale);
+    }
+
     @Override
     public void onConnected(Welcome newWelcome, int gatewayIndex) {
         welcome = newWelcome;
@@ -80,6 +87,10 @@ public final class PlayerRecorder implements ClientListener {
         for (PlayerUpdate update : frame.getOtherFields().getPlayerUpdatesList()) {
             inventory.recordUpdate(
                     update.getVersion(), update.getIsSnapshot(), update.getSlotsList(), update.getDataList());
+            isInventoryStale &= !update.getIsSnapshot();
+        }
+        if (frame.getOtherFields().getPartStatuses().hasIsInventoryStale()) {
+            isInventoryStale = frame.getOtherFields().getPartStatuses().getIsInventoryStale();
         }
     }
 

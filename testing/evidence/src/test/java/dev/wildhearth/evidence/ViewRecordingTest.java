@@ -14,6 +14,8 @@ import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.DataEntry;
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.PartStatuses;
 import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
@@ -91,6 +93,36 @@ class ViewRecordingTest {
         deliverDelta(3, 3, 3);
 
         assertViolations();
+    }
+
+    @Test
+    void reportsProgressOfStaleChunk() {
+        deliverSnapshot(snapshots.get(1));
+        deliverStatuses(PartStatuses.newBuilder().addAllStaleChunks(List.of(0, 0)));
+        deliverDelta(2, 2);
+        assertThat(computeProgress()).isEqualTo(new ViewProgress(2, true));
+
+        deliverStatuses(PartStatuses.newBuilder().addAllCurrentChunks(List.of(0, 0)));
+        assertThat(computeProgress()).isEqualTo(new ViewProgress(2, false));
+    }
+
+    @Test
+    void reportsViewAsStaleFromWelcomeUntilSnapshot() {
+        deliverSnapshot(snapshots.get(1));
+        deliverFrame(ServerFrame.newBuilder().setWelcome(Welcome.newBuilder().addFeatures(Feature.PART_STATUSES)));
+        assertThat(computeProgress()).isEqualTo(new ViewProgress(1, true));
+
+        deliverSnapshot(snapshots.get(3));
+        assertThat(computeProgress()).isEqualTo(new ViewProgress(3, false));
+    }
+
+    @Test
+    void reportsViewWithStaleInventoryAsStale() {
+        deliverStatuses(PartStatuses.newBuilder().setIsInventoryStale(true));
+        assertThat(computeProgress().isStale()).isTrue();
+
+        deliverStatuses(PartStatuses.newBuilder().setIsInventoryStale(false));
+        assertThat(computeProgress().isStale()).isFalse();
     }
 
     @Test
@@ -262,6 +294,14 @@ class ViewRecordingTest {
     private void deliverInventory(long version, int stoneCount) {
         deliverFrame(ServerFrame.newBuilder()
                 .addPlayerUpdates(PlayerUpdate.newBuilder().setVersion(version).addSlots(createSlot(stoneCount))));
+    }
+
+    private void deliverStatuses(PartStatuses.Builder statuses) {
+        deliverFrame(ServerFrame.newBuilder().setPartStatuses(statuses));
+    }
+
+    private ViewProgress computeProgress() {
+        return viewer.computeProgress(Position.getDefaultInstance());
     }
 
     private void deliverFrame(ServerFrame.Builder frame) {

@@ -1,5 +1,7 @@
 package dev.wildhearth.bench.bot;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.bench.model.Ground;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
@@ -11,10 +13,12 @@ import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.evidence.PlayerRecorder;
+import dev.wildhearth.evidence.ViewProgress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +43,7 @@ final class BotFleet {
     private final ShardContext shard;
     private final Map<Integer, Bot> botsByPlayerIndex = new LinkedHashMap<>();
     private final Map<Bot, PlayerRecorder> histories = new LinkedHashMap<>();
+    private final Map<Bot, ViewProgress> progressByBot = new HashMap<>();
     private final Queue<Bot> pendingLogins = new ArrayDeque<>();
     private final List<Bot> activeLogins = new ArrayList<>();
 
@@ -128,11 +133,31 @@ final class BotFleet {
                 .sum();
     }
 
-    /** Logs out the bots whose views are final, and returns whether none remains. Rules can teleport players at any time. */
-    boolean logOutBots(boolean includesTeleportedBots) {
+    /** See {@link ConvergenceWaiter.Viewers#pollBlockChanges}. */
+    boolean pollBlockChanges() {
+        boolean hasChanged = false;
+        for (Map.Entry<Bot, PlayerRecorder> entry : histories.entrySet()) {
+            ViewProgress progress = entry.getKey()
+                    .getClient()
+                    .getPosition()
+                    .map(entry.getValue()::computeProgress)
+                    .orElse(new ViewProgress(0, false));
+            ViewProgress previous = progressByBot.put(entry.getKey(), progress);
+            hasChanged |= previous != null && previous.blockVersionSum() != progress.blockVersionSum();
+        }
+        return hasChanged;
+    }
+
+    /**
+     * Logs out the bots whose views were final at the last {@link #pollBlockChanges}, or all if {@code isForced}, and
+     * returns whether none remains. Rules can teleport players at any time.
+     */
+    boolean logOutBots(boolean isForced) {
         histories.entrySet().removeIf(entry -> {
             Bot bot = entry.getKey();
-            if (bot.wasJustTeleported() && !includesTeleportedBots) {
+            if (!isForced
+                    && (bot.wasJustTeleported()
+                            || requireNonNull(progressByBot.get(bot)).isStale())) {
                 return false;
             }
             if (bot.getClient().isConnected()) {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs one shard's players through a scenario on one event loop, and writes its history, samples and summary. */
@@ -34,11 +35,6 @@ public final class BotShard {
     private static final int CONCURRENT_LOGINS_PER_GATEWAY = 256;
 
     private static final Duration LOGIN_PROGRESS_TIMEOUT = Duration.ofSeconds(90);
-
-    /** The time that viewers get to receive the last edits of all shards. */
-    private static final Duration CONVERGENCE_DELAY = Duration.ofSeconds(3);
-
-    private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(30);
 
     /** Shorter than the default, so that a due send does not wait for another thread's slice to end. */
     private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
@@ -125,19 +121,23 @@ public final class BotShard {
         double cpuCores = process.getCpuTimePerShard().minus(initialCpuTime).toMillis() / 1e3 / durationSeconds;
         double stealCores = (StealTime.readSeconds() - initialStealSeconds) / durationSeconds;
         control.awaitRepair();
+        Consumer<String> onError =
+                message -> loop.execute(() -> fleet.getRecorder().recordError(message));
         DrainWaiter.awaitDrain(
                 timeout -> Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), timeout),
                 () -> callOnLoop(loop, fleet::countPendingEdits),
-                message -> loop.execute(() -> fleet.getRecorder().recordError(message)));
-        var milestones = new ShardSummary.Milestones(
-                (loginStartMillis - startUnixMillis) / 1e3,
-                (loginEndMillis - startUnixMillis) / 1e3,
-                (getReferenceMillis() - startUnixMillis) / 1e3);
+                onError);
+        long drainEndMillis = getReferenceMillis();
         control.awaitDrain();
         double clockDriftRatio = (double) (control.measureClockOffsetNanos() - clockOffsetNanos)
                 / (System.nanoTime() - offsetMeasurementNanos);
-        ReferenceClock.sleepFor(CONVERGENCE_DELAY);
-        Polling.pollUntil(() -> callOnLoop(loop, () -> fleet.logOutBots(false)), LOGOUT_TIMEOUT);
+        double convergenceSeconds = ConvergenceWaiter.awaitConvergence(
+                new FleetViewers(loop, fleet), this::getReferenceMillis, ReferenceClock::sleepFor, onError);
+        var milestones = new ShardSummary.Milestones(
+                (loginStartMillis - startUnixMillis) / 1e3,
+                (loginEndMillis - startUnixMillis) / 1e3,
+                (drainEndMillis - startUnixMillis) / 1e3,
+                convergenceSeconds);
         String hostName = findHostName();
         return callOnLoop(loop, () -> {
             fleet.logOutBots(true);
@@ -177,5 +177,17 @@ public final class BotShard {
 
     private static <T> T callOnLoop(ClientLoop loop, Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, loop::execute).join();
+    }
+
+    private record FleetViewers(ClientLoop loop, BotFleet fleet) implements ConvergenceWaiter.Viewers {
+        @Override
+        public boolean pollBlockChanges() {
+            return callOnLoop(loop, fleet::pollBlockChanges);
+        }
+
+        @Override
+        public boolean logOutCurrentViewers() {
+            return callOnLoop(loop, () -> fleet.logOutBots(false));
+        }
     }
 }

@@ -46,6 +46,12 @@ public final class TextReport {
                 .max(Map.Entry.comparingByValue())
                 .ifPresent(worst -> lines.add("Highest steal time: %s cores on %s"
                         .formatted(formatNumber(worst.getValue()), worst.getKey())));
+        report.shards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.milestones()))
+                .flatMap(milestones -> Stream.ofNullable(milestones.convergenceSeconds()))
+                .max(Double::compare)
+                .ifPresent(seconds -> lines.add(
+                        "Last block change in a view: %s s after the drain".formatted(formatNumber(seconds))));
         lines.add("Invariants that hold: %d of %d"
                 .formatted(
                         Collections.frequency(report.invariants().values(), true),

@@ -28,6 +28,15 @@ public record ShardSummary(
         @Nullable Milestones milestones) {
     public static final String FILE_NAME = "shard.json";
 
-    /** Seconds since the start of the first phase. The logins precede it, and end when every view is complete. */
-    public record Milestones(double loginStartSeconds, double loginEndSeconds, double drainEndSeconds) {}
+    /**
+     * Seconds since the start of the first phase. The logins precede it, and end when every view is complete.
+     *
+     * @param convergenceSeconds from the end of all shards' drain to the last block change in one of this shard's views;
+     *     {@code null} in the files of earlier versions
+     */
+    public record Milestones(
+            double loginStartSeconds,
+            double loginEndSeconds,
+            double drainEndSeconds,
+            @Nullable Double convergenceSeconds) {}
 }

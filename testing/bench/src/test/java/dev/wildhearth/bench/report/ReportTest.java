@@ -461,8 +461,9 @@ class ReportTest {
 
         assertThat(createReport("").shards())
                 .containsExactly(
-                        new ShardTimes(0, "host", new ShardSummary.Milestones(-5, -2, 30), 1.0, 1.0, List.of(0.0)),
-                        new ShardTimes(1, "host", new ShardSummary.Milestones(-5, -3, 30), 256.0, 256.0, List.of(3.0)));
+                        new ShardTimes(0, "host", new ShardSummary.Milestones(-5, -2, 30, 0.1), 1.0, 1.0, List.of(0.0)),
+                        new ShardTimes(
+                                1, "host", new ShardSummary.Milestones(-5, -3, 30, 0.1), 256.0, 256.0, List.of(3.0)));
     }
 
     private void addEdit(double scheduledSeconds, long durationMillis, int groupIndex, Outcome outcome) {
@@ -517,7 +518,7 @@ class ReportTest {
                             List.of(),
                             List.of(),
                             Map.of(),
-                            new ShardSummary.Milestones(-5, -2 - shardIndex, 30)));
+                            new ShardSummary.Milestones(-5, -2 - shardIndex, 30, 0.1)));
         }
         Json.MAPPER.writeValue(
                 directory.resolve(RunRecord.FILE_NAME).toFile(),
