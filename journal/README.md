@@ -156,6 +156,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Faults on real processes](design/fault-runs.md)
 - [Independent promise check](design/promise-check.md)
 - [Promise check: regions, slow nodes and continuous backups](design/promise-check-continuous-backup.md)
+- [Promise check: overload, entities and store repairs](design/promise-check-overload.md)
 - [Tests that were changed after a failure](design/loosened-tests.md)
 - [The tree's layout, the archives, and concurrent checks](design/layout-and-checks.md)
 
