@@ -1,11 +1,11 @@
 schema_version: 1
 name: fivefold
 description: >
-  Half of tenfold.yaml: 60,000 players. An operator kills the lock leader in the last phase.
-seed: 4505
+  Half of tenfold.yaml: 60,000 players, with a gateway for each 1,000. An operator kills the lock leader in the last phase.
+seed: 4507
 deployment:
   bot_machine_count: 60
-  gateway_count: 30
+  gateway_count: 60
   worker_count: 15
   zone_count: 3
 world:
