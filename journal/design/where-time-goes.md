@@ -15,6 +15,7 @@
 7. Does everything work with all 2 TB stored in three copies: the standard load, the rebuild of a wiped store, `world compare` and the audit? This needs 288 disks.
 8. How do the two flush delays change the packets and the latency of a gateway with 2,400 players? Loopback has no limit on packets. This needs 20 machines.
 9. With fewer frames per player, do 60,000 players have a worst p99 of 100 ms? The limit was the packet rate of the machines' network, which loopback does not have.
+10. That run had 87 cores of steal time. Are other machines quiet enough to repeat it? Twenty run a short loop.
 
 ## 12,000 players on 40 machines
 
