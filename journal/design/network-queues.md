@@ -42,6 +42,11 @@ Before that subtraction the signal was 1 to 2 ms on the healthy gateway, and 2 t
 While the rule acts, visibility has a p99 of up to 140 ms plus the queue. That is within the promised 200 ms, but above the 100 of `standard.yaml` and `tenfold.yaml`. The rule
 makes a deployment with too few gateways degrade better, for example after the loss of a zone. It does not make it pass.
 
+## What was checked
+
+`standard.yaml` passes on one idle machine, with a worst p99 of 29 ms and visibility of 71; the network delay was zero in every sample under load. It was also zero on a machine with a load average of 150.
+The gain above is from fixed delays. **The rule itself has not been seen to lower a p99:** the [later runs](where-time-goes.md#60000-players-on-172-machines) had fewer packets, and it acted in under 3% of their samples.
+
 | Behaviour | Test in `DistantChangeTest` |
 |---|---|
 | All changes wait while all paths have a queue, and not for slow workers | `delaysAllChangesWhileRoundTripsToAllWorkersExceedTheirMinimum` |

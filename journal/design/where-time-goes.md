@@ -132,7 +132,7 @@ The generator lag was 17 ms, the worst p99 2.7 s, and 0.2% of the edits failed. 
 
 ## 288 stores
 
-`many-stores.yaml` at 9350b7fb, with the leaders' rule for steal time, had 2,048 partitions and 20 GB per copy. Eight stores shared each of 36 machines of 4 cores; workers' machines had 3, and the rest was as for 12,000 players.
+`two-terabytes.yaml` at a hundredth of its size, at 9350b7fb, with the leaders' rule for steal time, had 2,048 partitions and 20 GB per copy. Eight stores shared each of 36 machines of 4 cores; workers' machines had 3, and the rest was as for 12,000 players.
 Nothing broke: the bulk load took 37 s, a wiped store had its 234 MB back after 10 s, `world compare` matched 60 GB in 16 s, and all invariants held. But **a typical edit took 73 ms, and the worst p99 was 314**.
 The 47 cores of steal time explain part of it. The rest is messages whose number follows the stores, not the load:
 
@@ -144,3 +144,90 @@ The 47 cores of steal time explain part of it. The rest is messages whose number
 
 The log leader's machine had 48,000 packets a second, and the `commit_log` stage took 27 ms instead of 8. None of these rates was lowered: they bound how soon a client leaves a lagging store or replica, and the positions
 are the witnesses that reveal a rollback. A real 2 TB world needs ten stores, not 280. Expect that run to show correctness and repair times on these machines, and to miss the latency limits.
+
+## 2 TB on 328 machines
+
+### The rehearsal
+
+Question 6 ran at 5ac981fa on 13 machines of one core, apart from the coordinator's four, with 160 players and 21.5 GB on each of three stores. The idle round trip was 2 ms, and a store had up to 16% of steal time.
+The bulk load took 279 s and left 3.7 GB free. A wiped store served again after 252 s, a restart took 11 s, and `world compare` matched in 128 s. The run was not audited.
+Every file was ingested into the last level, so no compaction needed space. It changed three things:
+
+- With 288 stores, the fullest would have come within 1 GB of the load's reserve. The run has 294, with at most 21 partitions each.
+- A store's machine had only 0.8 of its 4 GiB left during the rebuild, so stores got a heap of 1,700 MiB instead of about 2,300.
+- One store exported 200 MB/s. With 32 partitions in progress, all read from one zone at first, and pages of 1 MiB, the audit would have used a tenth of the stores and 6 million requests.
+  It now has one partition per store in progress, in pages of 8 MiB.
+
+### The run
+
+`two-terabytes.yaml` ran once, on bc68eb86 with that export: 40,005,625 chunks of 50,000 bytes, in three copies of together 6.03 TB. The 424 cores were 294 stores of 1, 3 lock replicas of 3, 3 log replicas of 4,
+4 gateways of 6, 15 machines of 3 with four workers each, 8 of 4 for bots, and a coordinator of 8. Steal time was 52 cores. The round trip was 4.7 ms before the load. Under load, the probe's target was a log replica that lost half
+of its time, so its 50 ms describe no other path.
+
+**All 15 invariants held for 21 million measured edits, and no player's edit failed.** The wiped store was rebuilt, and `world compare` found no difference.
+**The latency limits are missed,** with a worst p99 of 276 ms before the wipe and 466 after it, and 9,276 of 5.9 million machine steps were skipped. The run is invalid as a measurement of latency, for a generator lag of 13 ms.
+
+| Phase | Took | Limit, and how it was counted | 50%, 90%, all machines | Computing, sending, disk, steal, idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Bulk load of 6 TB | **745 s** | 305 s: 89,700 core-seconds on 294 cores | Stores: 301, 484, 745 s | Stores: 41, 14, 1, 6, 38 | Slower machine: one needed 594 core-seconds and lost 148, where the median needed 233. Its two peers waited for each of its steps. |
+| Audit: checksums of 2 TB | 105 s | 30 s: 8,800 core-seconds | Stores: 58, 73, 105 s | Stores: 17, 20, 4, 8, 51 | Slower machines, and a random share of the partitions |
+| Stocking, 253,000 edits | 51 s | 7 s, as above | One coordinator | Not separated | Waiting, as above |
+| 12,000 logins with views | 61 s | 14 s, as above | Bots: 49, 60, 61 s | Gateways: 17, 25, 0, 14, 44. Stores: 11, 11, 0, 8, 71 | Not established; the bots' machines lost a quarter of their time |
+| One edit: typical, slowest 1% | **114 ms, 611 ms** | 25 ms: five round trips of 4.7 ms and an fsync | p99 by bot shard: 421, 453, 456 ms | Gateways: 17, 28, 0, 8, 46. Workers: 14, 20, 0, 18, 49. Lock: 10, 30, 2, 20, 38. Log: 14, 26, 1, 19, 40. Stores: 7, 11, 0, 10, 72 | No tail: all wait for the log, and at gateways with 82,000 packets a second |
+| Rebuild of 19.5 GB, under load | 308 s until it served; **378 s** until all copies were verified | 302 s: its own core-seconds, on its one core | One store | 38, 43, 2, 16, 1 | Its core. Its two sources were idle for 35% and 50% of the time. |
+| `world compare` of 6 TB | **170 s** | 62 s: 18,100 core-seconds | Stores: 70, 97, 169 s | Stores: 24, 32, 10, 8, 26 | Slower machines: 115 core-seconds and 38 of steal time, against 47 and 3 |
+| Restart of all storage after SIGKILL | 60 s | 11 s, as in the rehearsal | Stores: 58, 58, 60 s | Stores: 51, 20, 0, 10, 20 | Waiting for the log. Its slowest replica won the election, had a write stall for 20 s, and handed over after 42. |
+| Audit: trails, and checksums of 6 TB | 235 s | 84 s: 24,800 core-seconds, with the scrub that follows a start | Not separable from that scrub | Stores: 18, 18, 4, 6, 54. Coordinator: 15, 12, 0, 8, 65 | The same slow machines. A partition waits for its slowest copy, and holds back a later one. |
+| Audit: checking | 201 s | 167 s: 1,330 core-seconds on 8 cores | One coordinator | Busy 84, steal 5, idle 11 | |
+
+| | `generator` | `player_link` | `worker_link` | `worker_queue` | `lease_wait` | `batch_timer` | `probe` | `commit_log` | Total |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Edit, typical | 1.5 | 21.3 | 14.4 | 0.3 | 0.5 | 3.7 | 8.6 | 64.0 | 114.4 |
+| Edit, slowest 1% | 2.0 | 299.9 | 80.1 | 6.0 | 11.4 | 5.8 | 11.3 | 194.5 | 611.0 |
+
+- **The log's stage takes 64 ms instead of 8.** One replica had a verdict throughout, so one follower sent the whole feed, and every commit needed that follower. The replicas sent 38,000 messages a second to their clients, and most of
+  those follow the number of stores, as in the rehearsal with 288. The stores themselves were idle for 72% of the time.
+- **The wipe's effect is within the noise.** The median second's p99 was 248 ms before it, 256 during the rebuild, and 251 afterwards. The worst seconds had 625, 1,658 and 1,382 ms.
+- **Wrong guess: a rebuild reads from many stores.** A new world's map gives each store the same two peers for all its partitions, if the zones are equal. That makes the loss of three copies at once less likely, and cost nothing here,
+  because the receiver's core was the limit. A store with more cores would be limited by those two.
+- Every bulk phase is 2.4 to 3.5 times its limit, because a few machines are three times slower and no other store can do their work. Not tested: a store of several hundred GB, and compaction of a world of this size.
+
+## 60,000 players on 172 machines
+
+Questions 9 and 10. [Fewer frames](network-queues.md) save at most a quarter of the packets, and then miss the scenario's visibility. So `fivefold.yaml` now has **60 gateways of 3 cores with 1,000 players each**, where `tenfold.yaml` has
+one for 2,000. The other machines are as [above](#60000-players-on-142-machines), 533 cores in all. **Both runs are invalid and miss the limit, by more than the run with 30 gateways did.**
+
+The first ran at 781e3c27. A loop on 20 other machines then lost 3% of its time, where it had lost about 13% on these. The second ran on the code of 6b81e42b, on machines that this loop selected: 20 of 185 were discarded.
+That did not help, because steal time changes within minutes. In the first run, the loop's result and the steal time under load had a correlation of only 0.48.
+
+| | 30 gateways, above | First run | Second run |
+|---|--:|--:|--:|
+| Steal time, cores | 13 | **87** | **70** |
+| Generator lag p99 (valid up to 5), ms | 3.3 | **26** | **12** |
+| Round trip p50 of workers; of gateways, ms | 2.1; 7.9 | 4.4; 7.2 | 2.9; 4.7 |
+| Packets/s of the median gateway | 44,000 | 29,000 | 27,600 |
+| Typical edit; worst class's p99, ms | 42; 147 | 74; **infinite** | 47; **1,260** |
+| p99 of the best and the median bot shard, ms | | 322; 340 | 224; 236 |
+| Failed edits | 0 | **1.0%** | **0.18%** |
+| Longest chunk outage: steady; in the failover, s | 0.8; 0.7 | **78; 25** | **37; 2.3** |
+| Gateways' cores | 21 | 34 | 33 |
+| Invariants | Hold | Hold | **Not checked** |
+
+The second run's audit is missing because a store's machine stopped answering during the export, and no budget remained to replace it. No session expired in either failover, with 1.7 million leases. In the second, no edit failed,
+and the slowest, which was sent about a second before the kill, took 2.3 s.
+
+This table is of the second run.
+
+| Phase | Took | Limit, and how it was counted | 50%, 90%, all machines | Computing, sending, disk, steal, idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Generating 309 GB | 313 s | 223 s: 20,000 core-seconds on 90 cores | Stores: 236, 280, 310 s | Stores: 67, 11, 0, 6, 16 | Slower machine: 788 core-seconds and 112 of steal time, against 501 and 14 for the first |
+| Stocking | 82 s | 7 s, as above | One coordinator | Workers: 11, 14, 0, 10, 64 | Waiting, as above |
+| 60,000 logins with views | 110 s | 42 s: the stores' core time | Bots: 109, 109, 110 s | Stores: 15, 27, 3, 17, 37. Gateways: 20, 22, 0, 9, 48 | No tail; twice the earlier time, for a reason that was not established |
+| One edit: typical, slowest 1% | **47 ms, 2,051 ms** | 16 ms: five round trips of 2.9 ms and an fsync | p99 by bot shard: 236 ms, 286 ms, infinite | Gateways: 17, 37, 0, 11, 35. Workers: 17, 24, 0, 11, 48. Lock: 8, 23, 2, 15, 52. Log: 8, 15, 1, 11, 65. Stores: 16, 25, 3, 17, 39. Bots: 17, 31, 0, 14, 38 | One bot machine, with 1.2 of its 3 cores stolen: `player_link` is 1,914 of the 2,051 ms |
+
+- **The limit is now steal time.** The 15 gateways with the least had a round trip of 2.9 ms, and the 15 with the most 6.3. The network delay exceeded its threshold in only 12 of 414 and 3 of 366 samples,
+  so these runs do not test the new rule. The best shard's p99 was 224 ms, so the limit is missed even without the worst machine.
+- **In each run, one of the 60 bot processes fell seconds behind,** on a machine that lost about 40% of its time, and recovered only after minutes. Frames waited for up to 10 s for its thread, and reconnections took up to 114 s. No other shard had
+  1% of failed edits. The first attempt with 30 bot machines showed the same. The SDK may take its own lag for a silent gateway and reconnect, which adds load; that is neither confirmed nor fixed.
+- **Halving the players removed only 35% of a gateway's packets,** and gateways together used half as much again. About 9,000 a second are to and from other servers.
+- With five to seven times the steal time, these runs cannot say whether 60 gateways are better than 30, nor exclude that the newer build is slower. 120,000 players were not run.
