@@ -16,8 +16,11 @@ splits TLS records, reads slowly, and in all reset 155 connections within a reco
 | 48152 | Random routing; wiped, damaged and old disks; 182 altered or dropped audit records (store-33); a rolled-back log; all nodes killed | 29,871 | 15,641 | 10,190 |
 | 48153 | Gateways with 80 MiB of heap and 1,200 further players, up to the refusal of resumptions; a gateway killed | 12,160 | 7,793 | 2,546 |
 | 48154 | Damaged table, blob and log files in two stores in turn; a wiped store; the log rolled back twice (store-36) during `backup follow` | 50,569 | 37,006 | 4,304 |
+| 48160, on 6a3d2c50, with the later fixes | Overload; no lock majority; a zone cut off, and another wiped; all workers and gateways killed | 36,693 | 9,365 | 25,245 |
 
 ## What held
+
+The counts here and above are those of the first four runs.
 
 Each of the 34 checks also reported a record that was altered for it.
 
@@ -50,4 +53,4 @@ The login queue is per gateway. In seed 48153, 545 new players waited at the gat
 | `GatewayPositions` (d22426a6) | Accepted. It exempts only positions at which the gateway can have the bot. |
 | `EntityObserver` waits 1 s (266abf78) | Justified, but weaker: shorter staleness passes whatever its cause. The guarantees now name a change of store as a cause. |
 | console-2 (425e74d4) | Stricter. |
-| `Workload.drainBacklogs` (aedb8910) | It had no total limit, so 150 edits could take 50 minutes. It now allows 60 s plus 1 s per edit; seeds 410002476 and 410002552 pass. |
+| `Workload.drainBacklogs` (aedb8910) | Not as strict: without a total limit, 150 edits could take 50 minutes. It got one, and was then removed for the original 60 s, because the slowness is a bug (hang-37). |
