@@ -83,3 +83,4 @@ Rows are in the order of their runs. Commits marked * were on branches, with scr
 | `survival.yaml`, 20 cores | 24948209* | Fails | 16.3 | 0.02 | Players' worst p99 95 ms, visibility 232; no failed edit and no view error; 903 machine steps skipped |
 | `dense.yaml` | 24948209* | Fails | 14.9 | 0.007 | Worst p99 86 ms, visibility 291; edits time out for 113 s of the warm-up of 120 |
 | `overload.yaml`, with less inlining | 2ed1a411 | Fails | 3.9 | 0.003 | 0.44% fail in `capacity`; goodput ratios 1.21 and 1.11; p99 148 ms in `recovered`, and 427 in `recovered_again`. One run each does not show whether that change helps. |
+| `upgrade.yaml`, with a phase of 540 s | b68f7f57 | Fails | 12.7 | 0.005 | The upgrade took 469 s, with a worst p99 of 55 ms and no failed edit after second 12 of the warm-up. **`reconnect_max_ms` was 152, where no reconnection may occur.** The logs were not kept, so the number, time and cause are unknown. 745 machine steps were skipped. |
