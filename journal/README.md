@@ -151,6 +151,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Measuring overload and login queues](design/overload-metrics.md)
 - [Checking every edit and every viewer](design/checker.md)
 - [When to record the final views](design/final-views.md)
+- [20,000 seeds on the release candidate of 0.5.0](design/final-seeds.md)
 - [Load generation and measurement](design/load-generation.md)
 - [The cost of the bots and of the audit](design/bot-cost.md)
 - [Faults on real processes](design/fault-runs.md)
