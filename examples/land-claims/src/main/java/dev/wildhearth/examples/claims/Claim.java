@@ -1,6 +1,5 @@
 package dev.wildhearth.examples.claims;
 
-import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
@@ -10,11 +9,12 @@ import dev.wildhearth.world.BlockPosition;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * The claim of one chunk. It is public data of the chunk's first block, so it is loaded with the chunk, and clients
- * can show it. The value is the owner's id as a big-endian 64-bit integer, and then the permission in UTF-8.
+ * The claim of one chunk. It is public data of the chunk's first block, so it is loaded with the chunk, clients
+ * can show it, and exports and imports leave it alone. The value is the owner's id as a big-endian 64-bit integer, and then the permission in UTF-8.
  *
  * @param memberPermission admits the players whose tokens have it, such as {@code guild:red}; empty to admit nobody
  */
@@ -25,9 +25,6 @@ record Claim(long ownerId, String memberPermission) {
 
     /** The owner's data has an entry for each claim, followed by the chunk's {@code X,Z}. */
     private static final String INDEX_KEY_PREFIX = "claims/chunk/";
-
-    /** Fits the resource limit of one edit. Only an administrator can have more claims. */
-    private static final int MAX_ERASED_CLAIM_COUNT = 128;
 
     static Optional<Claim> findClaim(BlockPosition position, Transaction transaction) {
         ByteBuffer value = ByteBuffer.wrap(getClaimData(position, transaction).getValue(DATA_KEY));
@@ -64,24 +61,37 @@ record Claim(long ownerId, String memberPermission) {
         transaction.getPlayerData(ownerId).setValue(key, new byte[isClaimed ? 1 : 0]);
     }
 
-    /** Releases the claims of a player who is being erased. The erasure itself clears the index and the count. */
-    static void releaseClaims(ActionTransaction transaction) {
-        long playerId = transaction.getActor().playerId();
-        for (String key : transaction.getPlayerData(playerId).listKeys(INDEX_KEY_PREFIX).stream()
-                .limit(MAX_ERASED_CLAIM_COUNT)
-                .toList()) {
-            int separatorIndex = key.indexOf(',');
-            var position = new BlockPosition(
-                    Integer.parseInt(key.substring(INDEX_KEY_PREFIX.length(), separatorIndex))
-                            * BlockPosition.CHUNK_SIDE,
-                    0,
-                    Integer.parseInt(key.substring(separatorIndex + 1)) * BlockPosition.CHUNK_SIDE);
-            if (findClaim(position, transaction)
-                    .filter(claim -> claim.ownerId == playerId)
-                    .isPresent()) {
-                removeClaim(position, transaction);
-            }
-        }
+    static List<String> listIndexKeys(CustomData index) {
+        return index.listKeys(INDEX_KEY_PREFIX);
+    }
+
+    /** Returns the first block of the chunk that {@code key} names. */
+    static BlockPosition parseIndexKey(String key) {
+        int separatorIndex = key.indexOf(',');
+        return new BlockPosition(
+                Integer.parseInt(key.substring(INDEX_KEY_PREFIX.length(), separatorIndex)) * BlockPosition.CHUNK_SIDE,
+                0,
+                Integer.parseInt(key.substring(separatorIndex + 1)) * BlockPosition.CHUNK_SIDE);
+    }
+
+    static boolean isOwnedBy(long playerId, BlockPosition position, Transaction transaction) {
+        return findClaim(position, transaction)
+                .filter(claim -> claim.ownerId == playerId)
+                .isPresent();
+    }
+
+    /**
+     * Stops counting the indexed chunks that the player no longer owns, as after an import of release 0.5.0, which removed
+     * claims. Returns the new number of claims.
+     */
+    static int removeLostClaims(long playerId, Transaction transaction) {
+        List<BlockPosition> lostPositions = listIndexKeys(transaction.getPlayerData(playerId)).stream()
+                .limit(ClaimChunk.MAX_CLAIM_COUNT)
+                .map(Claim::parseIndexKey)
+                .filter(position -> !isOwnedBy(playerId, position, transaction))
+                .toList();
+        lostPositions.forEach(position -> setIndexEntry(playerId, position, false, transaction));
+        return addToClaimCount(playerId, -lostPositions.size(), transaction);
     }
 
     /** Reads the rest of {@code buffer}. */

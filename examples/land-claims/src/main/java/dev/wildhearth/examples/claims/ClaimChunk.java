@@ -49,7 +49,8 @@ final class ClaimChunk implements Rule<ClaimChunk.Request, ActionTransaction> {
         }
         if (existing.isEmpty()
                 && Claim.addToClaimCount(actor.playerId(), 1, transaction) > MAX_CLAIM_COUNT
-                && !actor.hasPermission(Actor.ADMIN_PERMISSION)) {
+                && !actor.hasPermission(Actor.ADMIN_PERMISSION)
+                && Claim.removeLostClaims(actor.playerId(), transaction) > MAX_CLAIM_COUNT) {
             throw new RejectionException("too many claims: maxClaimCount=" + MAX_CLAIM_COUNT);
         }
         if (existing.isEmpty()) {

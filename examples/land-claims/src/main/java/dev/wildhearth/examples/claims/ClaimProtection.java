@@ -16,7 +16,8 @@ import java.util.OptionalLong;
 final class ClaimProtection implements Interceptor {
     @Override
     public void interceptChanges(List<WorldChange> changes, InterceptorTransaction transaction) {
-        if (transaction.getRuleId() != ClaimsPlugin.RELEASE_CHUNK_ACTION_ID) {
+        if (transaction.getRuleId() != ClaimsPlugin.RELEASE_CHUNK_ACTION_ID
+                && transaction.getRuleId() != ClaimsPlugin.RELEASE_MACHINE_RULE_ID) {
             changes.forEach(change -> Claim.restoreClaim(change, transaction));
         }
         ResourceId allowedChunkId = null;

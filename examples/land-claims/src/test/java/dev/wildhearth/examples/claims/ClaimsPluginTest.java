@@ -22,8 +22,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClaimsPluginTest {
     private static final Actor OWNER = new Actor(1, toBlock(32), List.of(Actor.REMOTE_PERMISSION));
@@ -64,6 +67,43 @@ class ClaimsPluginTest {
 
         assertThat(placeBlock(STRANGER, 33, NaturalBlocks.STONE)).isEqualTo(SAVED);
         assertThat(placeBlock(MEMBER, 31, NaturalBlocks.STONE).reason()).startsWith(VETO);
+    }
+
+    /** The block rule makes each removal lease the adjacent chunks too. */
+    @ParameterizedTest
+    @ValueSource(ints = {64, 65, 100, 400})
+    void releasesAnyNumberOfClaimsOfAnErasedPlayer(int claimCount) {
+        var sandWorld = new TestWorld(
+                new WildhearthPlugin(),
+                new ClaimsPlugin(),
+                registry -> registry.addBlockRule(2200, Set.of(NaturalBlocks.SAND), (_, _) -> {}));
+        var admin = new Actor(7, toBlock(32), List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION));
+        List<Integer> xValues = IntStream.range(0, claimCount)
+                .mapToObj(index -> 48 * (index + 1))
+                .toList();
+        xValues.forEach(
+                x -> assertThat(sandWorld.runAction(admin, ClaimsPlugin.CLAIM_CHUNK_ACTION_ID, encodePayload(x, "")))
+                        .isEqualTo(SAVED));
+
+        assertThat(sandWorld.erasePlayer(admin.playerId())).isEqualTo(SAVED);
+        assertThat(sandWorld.advanceTicks(10)).allMatch(SAVED::equals);
+
+        assertThat(xValues)
+                .allMatch(x -> sandWorld.getBlockData(new BlockPosition(x, 0, 32), Claim.DATA_KEY).length == 0);
+        assertThat(sandWorld.advanceTicks(10)).isEmpty();
+    }
+
+    @Test
+    void stopsCountingClaimsThatAnImportHasRemoved() {
+        for (int index = 1; index < ClaimChunk.MAX_CLAIM_COUNT; index++) {
+            assertThat(claimChunk(OWNER, 32 + 16 * index, "")).isEqualTo(SAVED);
+        }
+        world.update(transaction -> Claim.removeClaim(toBlock(48), transaction));
+        world.update(transaction -> Claim.removeClaim(toBlock(64), transaction));
+
+        assertThat(claimChunk(OWNER, 48, "")).isEqualTo(SAVED);
+        assertThat(claimChunk(OWNER, 800, "")).isEqualTo(SAVED);
+        assertThat(claimChunk(OWNER, 900, "").reason()).startsWith("too many claims");
     }
 
     @Test
