@@ -5,10 +5,13 @@ import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.plugin.PluginDeployer;
+import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +28,11 @@ public final class PluginsCommand {
                             paramLabel = "DIR",
                             description = "Has all jars of the new version. Default: the cluster's plugins directory.")
                     @Nullable
-                    Path source)
+                    Path source,
+            @Option(
+                            names = "--allow-empty",
+                            description = "Accepts a directory without jars, which removes all plug-ins.")
+                    boolean allowsEmpty)
             throws IOException {
         Path jarDirectory = source == null ? directoryOption.getDirectory().getPluginDirectory() : source;
         if (!Files.isDirectory(jarDirectory)) {
@@ -34,7 +41,24 @@ public final class PluginsCommand {
         PluginSnapshot plugins = PluginSnapshot.openDirectory(jarDirectory);
         try (Cluster cluster = directoryOption.openCluster();
                 var deployer = new PluginDeployer(cluster)) {
+            Set<String> runningNames = deployer.fetchRunningJarNames();
+            if (plugins.getJars().isEmpty() && !runningNames.isEmpty() && !allowsEmpty) {
+                throw new ClusterException(
+                        "the directory has no jar, so the active plug-ins are unchanged; name the directory with the jars,"
+                                + " or add --allow-empty to remove all plug-ins: path=%s running_jars=%s"
+                                        .formatted(jarDirectory, runningNames));
+            }
             printRollout(directoryOption, deployer.deployPlugins(plugins));
+            List<String> names =
+                    plugins.getJars().stream().map(PluginProtocol.Jar::name).toList();
+            printJarNames(
+                    directoryOption,
+                    "Added",
+                    names.stream().filter(name -> !runningNames.contains(name)).toList());
+            printJarNames(
+                    directoryOption,
+                    "Removed",
+                    runningNames.stream().filter(name -> !names.contains(name)).toList());
         }
     }
 
@@ -43,6 +67,12 @@ public final class PluginsCommand {
         try (Cluster cluster = directoryOption.openCluster();
                 var deployer = new PluginDeployer(cluster)) {
             printRollout(directoryOption, deployer.rollBack());
+        }
+    }
+
+    private static void printJarNames(DirectoryOption directoryOption, String change, List<String> names) {
+        if (!names.isEmpty()) {
+            directoryOption.getOutput().printf("%s: jars=%s%n", change, names);
         }
     }
 

@@ -17,9 +17,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Changes the plug-ins of a running cluster. Only its last step, one command of the lock service, has an effect on edits. */
 public final class PluginDeployer implements AutoCloseable {
@@ -45,6 +48,16 @@ public final class PluginDeployer implements AutoCloseable {
     /** Returns the current rollout, if the lock service has answered by now. */
     public Optional<PluginRollout> findRollout() {
         return callOnLoop(placement::findRollout);
+    }
+
+    /** Returns the names of the jars that any worker runs, or throws if no worker answers. */
+    public Set<String> fetchRunningJarNames() {
+        Map<List<PluginProtocol.Jar>, List<NodeId>> workersByJars = RunningPlugins.groupWorkers(cluster, LIST_TIMEOUT);
+        var _ = listWorkers(workersByJars);
+        return workersByJars.keySet().stream()
+                .flatMap(List::stream)
+                .map(PluginProtocol.Jar::name)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Uploads, loads and activates {@code plugins}. */

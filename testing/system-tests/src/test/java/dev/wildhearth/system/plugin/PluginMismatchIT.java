@@ -32,6 +32,14 @@ class PluginMismatchIT {
             assertThat(cluster.runCommand("cluster status").assertSuccess())
                     .contains("jars=[auction.jar] ids=[worker-0, worker-1]")
                     .doesNotContain("mismatch");
+
+            // The jar is in a subdirectory of this one.
+            cluster.runCommand("plugins deploy", "--from", root)
+                    .assertFailure("has no jar", "running_jars=[auction.jar]");
+            assertThat(cluster.runCommand("cluster status").assertSuccess()).contains("jars=[auction.jar]");
+            assertThat(cluster.runCommand("plugins deploy --allow-empty", "--from", root)
+                            .assertSuccess())
+                    .contains("Removed: jars=[auction.jar]");
         }
     }
 }
