@@ -1,5 +1,6 @@
 package dev.wildhearth.schematic;
 
+import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.ContainerSpec;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import net.kyori.adventure.nbt.BinaryTag;
 import net.kyori.adventure.nbt.BinaryTagTypes;
 import net.kyori.adventure.nbt.ByteArrayBinaryTag;
 import net.kyori.adventure.nbt.ByteBinaryTag;
@@ -19,12 +21,14 @@ import net.kyori.adventure.nbt.StringBinaryTag;
  * The container and block data of one block, at a position relative to the schematic's lowest corner.
  *
  * @param isExplicit whether the file has Wildhearth's own fields. Then a chest without {@code container} has none.
+ * @param blockType the type of the block in the world that was exported. Other programs and release 0.5.0 omit it.
  */
 record BlockEntity(
         int x,
         int y,
         int z,
         boolean isExplicit,
+        Optional<Integer> blockType,
         Optional<ContainerSpec> container,
         List<Item> items,
         SortedMap<String, byte[]> blockData) {
@@ -35,19 +39,14 @@ record BlockEntity(
 
     record Item(int slotIndex, String name, int count, boolean isUnique) {}
 
-    /** Version 3 has the fields under {@code Data}, and version 2 beside the position. */
-    static BlockEntity readTag(CompoundBinaryTag tag, int version) {
+    /** Version 3 has the fields under {@code Data}, and version 2 beside the position. Writers mix them, so both are read. */
+    static BlockEntity readTag(CompoundBinaryTag tag) {
         int[] position = Tags.getField(tag, "Pos", IntArrayBinaryTag.class).value();
         if (position.length != 3) {
             throw new SchematicException("a block entity's Pos must have 3 values: length=" + position.length);
         }
         try {
-            return readFields(
-                    position,
-                    version == 2
-                            ? tag
-                            : Tags.findField(tag, "Data", CompoundBinaryTag.class)
-                                    .orElse(tag));
+            return readFields(position, mergeFields(tag));
         } catch (SchematicException e) {
             throw new SchematicException(
                     "%s pos=%d,%d,%d".formatted(e.getMessage(), position[0], position[1], position[2]), e);
@@ -66,6 +65,7 @@ record BlockEntity(
     CompoundBinaryTag toTag(String id) {
         CompoundBinaryTag.Builder extension = CompoundBinaryTag.builder();
         CompoundBinaryTag.Builder data = CompoundBinaryTag.builder();
+        blockType.ifPresent(type -> extension.putInt("BlockType", type));
         container.ifPresent(spec -> {
             extension.putInt("SlotCount", spec.slotCount());
             extension.putInt("StackLimit", spec.stackLimit());
@@ -100,6 +100,24 @@ record BlockEntity(
         return tag.build();
     }
 
+    private static CompoundBinaryTag mergeFields(CompoundBinaryTag tag) {
+        if (!(tag.get("Data") instanceof CompoundBinaryTag data)) {
+            return tag;
+        }
+        CompoundBinaryTag fields = data;
+        for (String name : List.of("Items", EXTENSION)) {
+            BinaryTag outerField = tag.get(name);
+            if (outerField != null) {
+                if (data.get(name) != null && !outerField.equals(data.get(name))) {
+                    throw new SchematicException(
+                            "a block entity has different values beside and under Data: field=" + name);
+                }
+                fields = fields.put(name, outerField);
+            }
+        }
+        return fields;
+    }
+
     private static BlockEntity readFields(int[] position, CompoundBinaryTag data) {
         Optional<CompoundBinaryTag> extension = Tags.findField(data, EXTENSION, CompoundBinaryTag.class);
         CompoundBinaryTag fields = extension.orElse(CompoundBinaryTag.empty());
@@ -127,7 +145,15 @@ record BlockEntity(
                                 Tags.getField(entries, key, ByteArrayBinaryTag.class)
                                         .value())));
         return new BlockEntity(
-                position[0], position[1], position[2], extension.isPresent(), container, items, blockData);
+                position[0],
+                position[1],
+                position[2],
+                extension.isPresent(),
+                Tags.findInteger(fields, "BlockType", 0, BlockDefinition.MAX_TYPE)
+                        .map(Long::intValue),
+                container,
+                items,
+                blockData);
     }
 
     /** Minecraft has written {@code count} since 1.20.5, and {@code Count} before. */

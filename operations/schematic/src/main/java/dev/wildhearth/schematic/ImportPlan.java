@@ -1,10 +1,8 @@
 package dev.wildhearth.schematic;
 
-import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
-import dev.wildhearth.world.WorldSettings;
 import dev.wildhearth.world.imports.ChunkImport;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +12,21 @@ import java.util.Map;
  *
  * @param omittedItemCount the items that the mapping turns into air
  * @param omittedEntityCount the file's entities, which are not imported
+ * @param omittedBlockDataCount the entries of blocks that the mapping turns into air, or that become a chunk's first block
  */
-public record ImportPlan(WorldBox box, List<ChunkImport> chunks, long omittedItemCount, int omittedEntityCount) {
+public record ImportPlan(
+        WorldBox box,
+        List<ChunkImport> chunks,
+        long omittedItemCount,
+        int omittedEntityCount,
+        long omittedBlockDataCount) {
     /**
      * Throws {@link SchematicException} if the schematic has an unknown name, does not fit the world or exceeds a limit.
-     *
-     * @param label distinguishes imports of one file at one {@code origin}
+     * It uses {@code reader} only for a label that is not ASCII.
      */
     public static ImportPlan create(
-            Schematic schematic, NameMapping mapping, WorldSettings world, BlockPosition origin, String label) {
-        return new ImportPlanner(schematic, mapping, world, origin, label).createPlan();
+            Schematic schematic, NameMapping mapping, AreaReader reader, ImportOptions options) {
+        return new ImportPlanner(schematic, mapping, reader, options).createPlan();
     }
 
     /** Returns what the import would change in the snapshot that {@code reader} reads. */

@@ -15,38 +15,50 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Terrain;
 import dev.wildhearth.world.WorldSettings;
+import dev.wildhearth.world.imports.ChunkAttachments;
 import dev.wildhearth.world.imports.ChunkImport;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 
 /** Converts a schematic into the edits of its chunks, and checks each against the engine's limits. */
 final class ImportPlanner {
     private final Schematic schematic;
+    private final NameMapping mapping;
     private final WorldSettings world;
     private final WorldBox box;
     private final String importId;
     private final ResolvedNames names;
     private final boolean[] isChest;
+    private final Set<Integer> containerTypes;
 
     /** By chunk and block index. */
     private final Map<ResourceId, Map<Integer, BlockEntity>> blockEntities = new HashMap<>();
 
-    ImportPlanner(Schematic schematic, NameMapping mapping, WorldSettings world, BlockPosition origin, String label) {
+    private final LongAdder omittedBlockDataCount = new LongAdder();
+
+    ImportPlanner(Schematic schematic, NameMapping mapping, AreaReader reader, ImportOptions options) {
         this.schematic = schematic;
-        this.world = world;
+        this.mapping = mapping;
+        world = reader.world();
+        BlockPosition origin = options.origin();
         box = WorldBox.of(world, origin, schematic.blocks.width, schematic.blocks.height, schematic.blocks.length);
-        // The mapping is no part of the id, so correcting it does not create the items again.
-        String key = "%s %d,%d,%d %s".formatted(schematic.contentHash, origin.x(), origin.y(), origin.z(), label);
-        importId = UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).toString();
+        importId = ImportIds.selectId(
+                schematic,
+                origin,
+                options.label(),
+                () -> reader.readStoredChunks(box, _ -> {}).values());
         names = new ResolvedNames(schematic, mapping);
         isChest = mapping.createChestTable();
+        containerTypes =
+                options.containerBlocks().stream().map(mapping::getBlockType).collect(Collectors.toSet());
         for (BlockEntity entity : schematic.blockEntities) {
             var position = new BlockPosition(origin.x() + entity.x(), origin.y() + entity.y(), origin.z() + entity.z());
             blockEntities
@@ -65,7 +77,7 @@ final class ImportPlanner {
                 .filter(item -> names.getItemType(item.name()) == NaturalBlocks.AIR)
                 .mapToLong(BlockEntity.Item::count)
                 .sum();
-        return new ImportPlan(box, chunks, omittedItemCount, schematic.entityCount);
+        return new ImportPlan(box, chunks, omittedItemCount, schematic.entityCount, omittedBlockDataCount.sum());
     }
 
     private List<ChunkImport> planRow(List<ResourceId> chunkIds) {
@@ -103,19 +115,43 @@ final class ImportPlanner {
         List<BlockEntity.Item> items = entity.items().stream()
                 .filter(item -> names.getItemType(item.name()) != NaturalBlocks.AIR)
                 .toList();
-        if (!entity.isExplicit() && terrain.getBlock(blockIndex) == NaturalBlocks.AIR) {
-            if (!items.isEmpty()) {
-                throw new SchematicException("a block with items would become air; map it to a block such as"
-                        + " shared_chest, or map its items to air: " + entity.formatPosition());
-            }
-            return;
+        int type = terrain.getBlock(blockIndex);
+        boolean isOmitted = type == NaturalBlocks.AIR
+                && entity.blockType().map(exportedType -> exportedType != type).orElse(names.omitsBlocks);
+        if (canHaveContainer(entity, type)) {
+            entity.container()
+                    .ifPresent(spec -> contents.add(new Mutation.SetContainer(blockIndex, Optional.of(spec))));
+        } else if (!items.isEmpty() && type == NaturalBlocks.AIR) {
+            throw new SchematicException("a block with items would become air; map it to a block such as"
+                    + " shared_chest, or map its items to air: " + entity.formatPosition());
+        } else if (!items.isEmpty()
+                || (entity.isExplicit() && entity.container().isPresent() && !isOmitted)) {
+            throw new SchematicException(
+                    "the file has a container in a block that is no chest, so nothing has changed. Map that block to"
+                            + " shared_chest, or add --container-block if the game gives it a container: block=%s %s"
+                                    .formatted(mapping.formatType(type), entity.formatPosition()));
         }
-        entity.container().ifPresent(spec -> contents.add(new Mutation.SetContainer(blockIndex, Optional.of(spec))));
         for (BlockEntity.Item item : items) {
             var stack = new ItemStack(names.getItemType(item.name()), item.count(), item.isUnique() ? 1 : 0);
             contents.add(new Mutation.SetSlot(blockIndex, item.slotIndex(), stack));
         }
-        entity.blockData().forEach((key, value) -> contents.add(new Mutation.SetBlockData(blockIndex, key, value)));
+        if (isOmitted || ChunkAttachments.isChunkData(blockIndex)) {
+            omittedBlockDataCount.add(entity.blockData().size());
+        } else {
+            entity.blockData().forEach((key, value) -> contents.add(new Mutation.SetBlockData(blockIndex, key, value)));
+        }
+    }
+
+    /**
+     * A plug-in can give a container to any block, and no definition says so. An export shows it by the block's type. One of
+     * release 0.5.0 lacks the type, and is trusted for the special blocks that plug-ins add.
+     */
+    private boolean canHaveContainer(BlockEntity entity, int type) {
+        return isChest[type]
+                || containerTypes.contains(type)
+                || entity.blockType()
+                        .map(exportedType -> exportedType == type)
+                        .orElse(entity.isExplicit() && type > NaturalBlocks.WATER && !NaturalBlocks.isBuildable(type));
     }
 
     /** Runs the edit on an empty chunk. */

@@ -11,28 +11,27 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses a text or CSV file with two names on each line. Further columns are ignored if a header declares them. */
+/** Parses a text file with two names on each line. After a header with further columns, the rest is a {@link MappingTable}. */
 final class MappingFile {
     /** {@code location} names the file and the line. */
     record Line(String source, String target, String location) {}
 
+    /** A colon or a hyphen belongs to a name only if more of the name follows. */
+    static final String NAME = "([\\w./]++(?:[:-]++[\\w./]++)*+(?:\\[[^\\]]*\\])?+)";
+
+    static final String QUOTES = "\"'\\u2018\\u2019\\u201C\\u201D";
+
     private static final int MAX_BYTES = 16 << 20;
     private static final int MAX_LINE_LENGTH = 1024;
 
-    private static final String SEPARATOR = "(?:[\\h,;=:|>\"'\\u2018\\u2019\\u201C\\u201D]|->)";
+    private static final String SEPARATORS = "(?:[\\h,;=:|>" + QUOTES + "]|->)";
 
-    /** A colon or a hyphen belongs to a name only if more of the name follows. */
-    private static final String NAME = "([\\w./]++(?:[:-]++[\\w./]++)*+(?:\\[[^\\]]*\\])?+)";
-
-    private static final String FURTHER_COLUMNS = "(?:" + SEPARATOR + "++(.+)|" + SEPARATOR + "*+)";
-
-    private static final Pattern ENTRY =
-            Pattern.compile(SEPARATOR + "*+" + NAME + SEPARATOR + "++" + NAME + FURTHER_COLUMNS);
+    private static final Pattern ENTRY = Pattern.compile("(%s*+)%s(%1$s++)%2$s(%1$s*+)".formatted(SEPARATORS, NAME));
     private static final Pattern HEADER =
-            Pattern.compile(SEPARATOR + "*+(?:source|from)" + SEPARATOR + "++(?:target|to)" + FURTHER_COLUMNS);
+            Pattern.compile("%s*+(?:source|from)(%1$s++)(?:target|to)(?:%1$s++(.+)|%1$s*+)".formatted(SEPARATORS));
 
     /** An empty row, or Excel's declaration of its separator. */
-    private static final Pattern IGNORED_LINE = Pattern.compile("sep=.|" + SEPARATOR + "*+");
+    private static final Pattern IGNORED_LINE = Pattern.compile("sep=.|" + SEPARATORS + "*+");
 
     private MappingFile() {}
 
@@ -54,31 +53,67 @@ final class MappingFile {
 
     static List<Line> parseLines(String text, String fileName) {
         var entries = new ArrayList<Line>();
-        List<String> lines = text.replace("\uFEFF", "").lines().toList();
-        boolean hasFurtherColumns = false;
+        List<String> lines =
+                text.replace("\uFEFF", "").toLowerCase(Locale.ROOT).lines().toList();
         for (int index = 0; index < lines.size(); index++) {
-            String line = lines.get(index).split("#", 2)[0].toLowerCase(Locale.ROOT);
-            String location = "file=%s line=%d".formatted(fileName, index + 1);
-            if (line.length() > MAX_LINE_LENGTH) {
-                throw new SchematicException(
-                        "a line of the mapping is too long: %s max_length=%d".formatted(location, MAX_LINE_LENGTH));
+            if (removeComment(lines.get(index)).length() > MAX_LINE_LENGTH) {
+                throw new SchematicException("a line of the mapping is too long: %s max_length=%d"
+                        .formatted(formatLocation(fileName, index), MAX_LINE_LENGTH));
             }
-            if (IGNORED_LINE.matcher(line).matches()) {
-                continue;
-            }
+        }
+        for (int index = 0; index < lines.size(); index++) {
+            String line = removeComment(lines.get(index));
             Matcher header = HEADER.matcher(line);
             if (header.matches()) {
-                hasFurtherColumns = header.group(1) != null;
-                continue;
+                if (header.group(2) != null) {
+                    entries.addAll(new MappingTable(fileName, index, header.group(1)).parseRows(lines));
+                    break;
+                }
+            } else if (!IGNORED_LINE.matcher(line).matches()) {
+                entries.add(parseEntry(line, formatLocation(fileName, index)));
             }
-            Matcher entry = ENTRY.matcher(line);
-            if (!entry.matches() || (entry.group(3) != null && !hasFurtherColumns)) {
-                throw new SchematicException(
-                        "a line of the mapping must have two names, as in `minecraft:andesite = stone`, or start with #: %s text=%s"
-                                .formatted(location, line.strip().replaceAll("\\p{C}", "?")));
-            }
-            entries.add(new Line(entry.group(1), entry.group(2), location));
         }
         return entries;
+    }
+
+    static String removeComment(String text) {
+        return text.split("#", 2)[0];
+    }
+
+    static String formatLocation(String fileName, int lineIndex) {
+        return "file=%s line=%d".formatted(fileName, lineIndex + 1);
+    }
+
+    static SchematicException createLineError(String problem, String location, String text) {
+        return new SchematicException(
+                "%s: %s text=%s".formatted(problem, location, text.strip().replaceAll("\\p{C}", "?")));
+    }
+
+    private static Line parseEntry(String line, String location) {
+        Matcher entry = ENTRY.matcher(line);
+        if (!entry.matches() || mayLackName(entry.group(1), entry.group(3), entry.group(4), entry.group(5))) {
+            throw createLineError(
+                    "a line of the mapping must have two names, as in `minecraft:andesite = stone`, or start with #",
+                    location,
+                    line);
+        }
+        return new Line(entry.group(2), entry.group(4), location);
+    }
+
+    /**
+     * Returns whether the two words may be other cells than a source and its target: those around an empty cell, one cell
+     * with a space, or a target and a count. Tabs and leading cells can also be indentation, so they count only before a number.
+     */
+    private static boolean mayLackName(String prefix, String separator, String target, String suffix) {
+        boolean isNumber = target.chars().allMatch(Character::isDigit);
+        return countCharacters(separator, ",;|=") > 1
+                || (separator.matches("[\\h&&[^\\t]]+") && !(prefix + suffix).matches("\\h*"))
+                || (isNumber && (countCharacters(prefix, ",;|=\t") > 0 || countCharacters(separator, "\t") > 1));
+    }
+
+    private static long countCharacters(String text, String characters) {
+        return text.chars()
+                .filter(character -> characters.indexOf(character) >= 0)
+                .count();
     }
 }

@@ -147,6 +147,18 @@ public final class NameMapping {
         return isChest;
     }
 
+    /** Returns the type of a block that the game, and not a file, calls {@code name}. */
+    int getBlockType(String name) {
+        return findTarget(name.toLowerCase(Locale.ROOT)).stream()
+                .filter(this::isBlockType)
+                .findFirst()
+                .orElseThrow(() -> new SchematicException("the game has no such block: name=" + name));
+    }
+
+    String formatType(int type) {
+        return type == NaturalBlocks.AIR ? "air" : content.findName(type).orElse(String.valueOf(type));
+    }
+
     private void addEntry(State source, int type) {
         entriesByName.computeIfAbsent(source.name(), _ -> new ArrayList<>()).add(new Entry(source, type));
     }

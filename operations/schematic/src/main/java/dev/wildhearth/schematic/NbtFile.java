@@ -70,7 +70,7 @@ final class NbtFile {
         }
     }
 
-    /** Creates {@code file} atomically. */
+    /** Creates {@code file} atomically, and never replaces one. */
     static void writeFile(Path file, CompoundBinaryTag root) {
         var compressed = new ByteArrayOutputStream();
         try (var output = new FastGzipStream(compressed)) {
@@ -78,7 +78,7 @@ final class NbtFile {
         } catch (IOException e) {
             throw new SchematicException("the area cannot be encoded as NBT: cause=" + e, e);
         }
-        DurableFiles.replaceFile(file, new ByteArrayInputStream(compressed.toByteArray()));
+        DurableFiles.createFile(file, new ByteArrayInputStream(compressed.toByteArray()));
     }
 
     private static final class FastGzipStream extends GZIPOutputStream {

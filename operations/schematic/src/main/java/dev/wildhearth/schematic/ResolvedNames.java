@@ -2,6 +2,7 @@ package dev.wildhearth.schematic;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.world.NaturalBlocks;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -11,6 +12,9 @@ import java.util.TreeMap;
 final class ResolvedNames {
     /** By palette index. */
     final int[] blockTypes;
+
+    /** Whether the mapping turns a block into air. */
+    final boolean omitsBlocks;
 
     private final Map<String, OptionalInt> itemTypes = new HashMap<>();
 
@@ -30,6 +34,9 @@ final class ResolvedNames {
                         .formatted(state, type.getAsInt()));
             }
         });
+        omitsBlocks = schematic.palette.entrySet().stream()
+                .anyMatch(entry -> blockTypes[entry.getKey()] == NaturalBlocks.AIR
+                        && !entry.getValue().equals("minecraft:air"));
         for (BlockEntity entity : schematic.blockEntities) {
             for (BlockEntity.Item item : entity.items()) {
                 if (itemTypes.computeIfAbsent(item.name(), mapping::findType).isEmpty()) {

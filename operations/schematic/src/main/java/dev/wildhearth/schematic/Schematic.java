@@ -4,13 +4,16 @@ import dev.wildhearth.world.BlockPosition;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import net.kyori.adventure.nbt.ByteArrayBinaryTag;
 import net.kyori.adventure.nbt.CompoundBinaryTag;
+import net.kyori.adventure.nbt.ListBinaryTag;
 
 /** The validated contents of a Sponge schematic of version 2 or 3, with the names that the file uses. */
 public final class Schematic {
@@ -58,8 +61,8 @@ public final class Schematic {
                 throw new SchematicException("the schematic uses an index that its palette lacks: index=" + index);
             }
         }
-        blockEntities = Tags.listCompounds(blockFields, "BlockEntities").stream()
-                .map(tag -> BlockEntity.readTag(tag, version))
+        blockEntities = listBlockEntityTags(Stream.of(fields, blockFields)).stream()
+                .map(BlockEntity::readTag)
                 .toList();
         validateBlockEntities();
         entityCount = Tags.listCompounds(fields, "Entities").size();
@@ -85,6 +88,31 @@ public final class Schematic {
                     + " or Amulet: version=" + (version == 0 ? "none" : version));
         }
         return (int) version;
+    }
+
+    /**
+     * Some writers use the name of version 1, or repeat the list under both names. Any other list of compounds could be
+     * containers that would be lost.
+     */
+    private static List<CompoundBinaryTag> listBlockEntityTags(Stream<CompoundBinaryTag> parents) {
+        var lists = new ArrayList<List<CompoundBinaryTag>>();
+        parents.forEach(parent -> {
+            for (String name : parent.keySet()) {
+                if (name.equals("BlockEntities") || name.equals("TileEntities")) {
+                    List<CompoundBinaryTag> tags = Tags.listCompounds(parent, name);
+                    if (!lists.contains(tags)) {
+                        lists.add(tags);
+                    }
+                } else if (!name.equals("Entities")
+                        && parent.get(name) instanceof ListBinaryTag list
+                        && list.stream().anyMatch(CompoundBinaryTag.class::isInstance)) {
+                    throw new SchematicException(
+                            "the schematic has a list that the Sponge format lacks; save it again with WorldEdit"
+                                    + " or Amulet: field=" + name.replaceAll("\\p{C}", "?"));
+                }
+            }
+        });
+        return lists.stream().flatMap(List::stream).toList();
     }
 
     private void validateBlockEntities() {

@@ -14,6 +14,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Terrain;
 import dev.wildhearth.world.TerrainGenerator;
+import dev.wildhearth.world.imports.ChunkAttachments;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -119,7 +120,9 @@ public final class SchematicWriter {
             }
         });
         for (Mutation.SetBlockData entry : chunk.getBlockData().listEntries("")) {
-            if (part.contains(entry.blockIndex()) && !entry.key().startsWith(UndoKeys.PREFIX)) {
+            if (part.contains(entry.blockIndex())
+                    && !ChunkAttachments.isChunkData(entry.blockIndex())
+                    && !entry.key().startsWith(UndoKeys.PREFIX)) {
                 addBlockEntity(BlockPosition.ofBlockIndex(chunk.getId(), entry.blockIndex()), Optional.empty())
                         .blockData()
                         .put(entry.key(), entry.value());
@@ -139,6 +142,8 @@ public final class SchematicWriter {
                         y,
                         z,
                         true,
+                        Optional.of(requireNonNull(chunks.get(position.getChunkId()))
+                                .getBlock(position.getBlockIndex())),
                         container.map(Container::getSpec),
                         container.map(this::listItems).orElse(List.of()),
                         new TreeMap<>()));

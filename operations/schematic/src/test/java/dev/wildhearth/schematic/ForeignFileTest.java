@@ -1,24 +1,28 @@
 package dev.wildhearth.schematic;
 
 import static dev.wildhearth.schematic.MemoryWorld.DEFAULT_MAPPING;
-import static dev.wildhearth.schematic.MemoryWorld.SETTINGS;
 import static dev.wildhearth.schematic.MemoryWorld.SHARED_CHEST;
 import static dev.wildhearth.schematic.MemoryWorld.STONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.imports.ChunkImport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import net.kyori.adventure.nbt.BinaryTagIO;
 import net.kyori.adventure.nbt.TagStringIO;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files as other programs write them, and damaged ones. */
@@ -49,8 +54,24 @@ class ForeignFileTest {
     @TempDir
     private Path directory;
 
+    /** Both versions, with the lists and items in each position that a writer has used. */
+    static Stream<String> listLayouts() {
+        String chest = "{Pos:[I;0,0,1], Id:\"minecraft:chest\", Items:[{Slot:1b, id:\"minecraft:stone\", Count:12b}]}";
+        String withoutLists = VERSION_3.substring(0, VERSION_3.indexOf("BlockEntities"));
+        return Stream.of(
+                VERSION_2,
+                VERSION_3,
+                VERSION_2.replace("BlockEntities:", "TileEntities:"),
+                VERSION_2.replace("BlockEntities:", "BlockEntities:[], TileEntities:"),
+                VERSION_2.replace("Items:", "Data:{Items:").replace("12b}]", "12b}]}"),
+                VERSION_3.replace("BlockEntities:", "TileEntities:"),
+                withoutLists + "BlockEntities:[%s], TileEntities:[%1$s]}}}".formatted(chest),
+                withoutLists + "BlockEntities:[%s]}}}".formatted(chest.replace("Items:", "Data:{}, Items:")),
+                withoutLists + "BlockEntities:[]}, BlockEntities:[%s]}}".formatted(chest));
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {VERSION_2, VERSION_3})
+    @MethodSource("listLayouts")
     void importsBlocksAndChests(String text) throws IOException {
         var world = new MemoryWorld();
 
@@ -106,7 +127,11 @@ class ForeignFileTest {
             [I;0,0,1]                 | [I;0,-1,1]                         | outside the schematic
             [I;0,0,1]                 | [I;0,0]                            | must have 3 values
             [I;0,0,1]                 | [I;1,0,0]                          | would become air
+            [I;0,0,1]                 | [I;0,0,0]                          | no chest, so nothing has changed
+            BlockEntities:[           | BlockEntities:[{Pos:[I;0,0,0], Wildhearth:{SlotCount:3}}, | block=stone pos=0,0,0
             BlockEntities:[           | BlockEntities:[{Pos:[I;0,0,1]},    | one position
+            BlockEntities:[           | Tiles:[                            | field=Tiles
+            Data:{Items               | Items:[], Data:{Items              | beside and under Data
             count:12                  | count:-1                           | field=count value=-1
             count:12                  | Count:-1b                          | negative
             count:12                  | count:2, Unique:1b                 | field=count value=2
@@ -120,6 +145,61 @@ class ForeignFileTest {
         Path file = writeSchematic(VERSION_3.replaceFirst(Pattern.quote(original), replacement));
 
         assertRejected(file, expectedMessage);
+    }
+
+    @Test
+    void fillsAnotherBlockThanAChestOnlyIfTheOperatorNamesIt() throws IOException {
+        Path file = writeSchematic(VERSION_3.replace("minecraft:chest[facing=north]", "studio:lamp"));
+        var world = new MemoryWorld();
+        var position = new BlockPosition(15, 240, 16);
+
+        assertRejected(file, "block=studio:lamp pos=0,0,1");
+        world.importFile(file, new ImportOptions(ORIGIN, "", List.of("studio:lamp")), DEFAULT_MAPPING);
+
+        assertThat(world.getChunk(position)
+                        .getContainer(position.getBlockIndex())
+                        .getSlot(1))
+                .isEqualTo(ItemStack.of(STONE, 12));
+    }
+
+    /** Such a file has no {@code BlockType}, and has the land claim of each chunk's first block. */
+    @Test
+    void importsAnExportOfRelease050WithoutItsChunkData() throws IOException {
+        Path file = writeSchematic("""
+                {Schematic:{Version:3, Width:2s, Height:1s, Length:1s, Blocks:{Palette:{stone:0, "studio:lamp":1}, Data:[B;0b,1b],
+                 BlockEntities:[{Pos:[I;0,0,0], Data:{Wildhearth:{BlockData:{"client/claim":[B;12b]}}}},
+                                {Pos:[I;1,0,0], Data:{Wildhearth:{SlotCount:4, BlockData:{tick:[B;1b]}}}}]}}}""");
+        var world = new MemoryWorld();
+        var corner = new BlockPosition(16, 0, 16);
+
+        ImportPlan plan = world.importFile(file, corner, DEFAULT_MAPPING);
+
+        assertThat(plan.omittedBlockDataCount()).isEqualTo(1);
+        assertThat(world.getChunk(corner).getBlockData().getValue(0, "client/claim"))
+                .isEmpty();
+        assertThat(world.getChunk(corner).getBlockData().getValue(1, "tick")).containsExactly(1);
+        assertThat(world.getChunk(corner).getContainers()).containsOnlyKeys(1);
+    }
+
+    /** Release 0.5.0 hashed {@code storedLabel}, which is how a locale or a keyboard had rendered the label. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ch\u00e2teau", "cha\u0302teau", "ch\ufffd\ufffdteau", "ch\u00c3\u00a2teau"})
+    void recognizesAnImportUnderEveryReadingOfItsLabel(String storedLabel) throws IOException {
+        Path file = writeSchematic(VERSION_3);
+        var world = new MemoryWorld();
+        String key = Schematic.readFile(file).contentHash + " 15,240,15 " + storedLabel;
+        String storedId = UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString();
+        ChunkImport first = createPlan(file, ORIGIN).chunks().getFirst();
+        world.runEdit(new ChunkImport(storedId, first.chunkId(), first.box(), first.terrain(), first.contents()));
+
+        for (String label : List.of("ch\u00e2teau", "cha\u0302teau")) {
+            assertThat(world.importFile(file, new ImportOptions(ORIGIN, label, List.of()), DEFAULT_MAPPING)
+                            .chunks())
+                    .allMatch(chunk -> chunk.importId().equals(storedId));
+        }
+        assertThatThrownBy(() ->
+                        world.importFile(file, new ImportOptions(ORIGIN, "ch\ufffdteau", List.of()), DEFAULT_MAPPING))
+                .hasMessageContaining("--label is not valid UTF-8");
     }
 
     @Test
@@ -189,7 +269,8 @@ class ForeignFileTest {
     }
 
     private static ImportPlan createPlan(Path file, BlockPosition origin) {
-        return ImportPlan.create(Schematic.readFile(file), DEFAULT_MAPPING, SETTINGS, origin, "");
+        return ImportPlan.create(
+                Schematic.readFile(file), DEFAULT_MAPPING, new MemoryWorld().createReader(), ImportOptions.of(origin));
     }
 
     private Path writeSchematic(String text) throws IOException {

@@ -59,7 +59,11 @@ final class MemoryWorld implements Environment {
     }
 
     ImportPlan importFile(Path file, BlockPosition origin, NameMapping mapping) {
-        ImportPlan plan = ImportPlan.create(Schematic.readFile(file), mapping, SETTINGS, origin, "");
+        return importFile(file, ImportOptions.of(origin), mapping);
+    }
+
+    ImportPlan importFile(Path file, ImportOptions options, NameMapping mapping) {
+        ImportPlan plan = ImportPlan.create(Schematic.readFile(file), mapping, createReader(), options);
         plan.chunks().forEach(chunk -> assertThat(runEdit(chunk)).isInstanceOf(ExecutionResult.Applied.class));
         return plan;
     }

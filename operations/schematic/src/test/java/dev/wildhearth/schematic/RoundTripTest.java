@@ -6,6 +6,7 @@ import static dev.wildhearth.schematic.MemoryWorld.LAMP;
 import static dev.wildhearth.schematic.MemoryWorld.SETTINGS;
 import static dev.wildhearth.schematic.MemoryWorld.SHARED_CHEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.world.BlockPosition;
@@ -13,8 +14,12 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.imports.ImportCounts;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Random;
@@ -94,7 +99,8 @@ class RoundTripTest {
         Path file = directory.resolve("area.schem");
 
         SchematicWriter.Summary summary = source.exportArea(WorldBox.of(SETTINGS, corner, 3, 1, 1), file);
-        ImportPlan plan = ImportPlan.create(Schematic.readFile(file), DEFAULT_MAPPING, SETTINGS, corner, "");
+        ImportPlan plan = ImportPlan.create(
+                Schematic.readFile(file), DEFAULT_MAPPING, source.createReader(), ImportOptions.of(corner));
         ImportProgress preview = plan.previewChanges(source.createReader());
         source.importFile(file, corner, DEFAULT_MAPPING);
 
@@ -111,18 +117,87 @@ class RoundTripTest {
         assertThat(chunk.getBlockData().getValue(key + 1, "client/\u00e9")).containsExactly(1, 2);
     }
 
+    /** The box starts at {@code offset} in its chunk, so that the file's corner is moved onto or off a first block. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void leavesChunkDataAndGameMachinesInTheirChunks(int offset) {
+        Chunk sourceChunk = source.getChunk(new BlockPosition(0, 0, 0));
+        sourceChunk.apply(new Mutation.SetBlockData(0, "client/claim", new byte[] {12}));
+        sourceChunk.apply(new Mutation.SetBlockData(1, "client/claim", new byte[] {12}));
+        var corner = new BlockPosition(32, 0, 32);
+        Chunk chunk = target.getChunk(corner);
+        chunk.apply(new Mutation.SetBlockData(0, "client/claim", new byte[] {13}));
+        chunk.apply(new Mutation.SetBlockData(2, "shop/1", new byte[] {1}));
+        chunk.apply(new Mutation.SetMachine(0, Optional.of(createMachine(1703))));
+        chunk.apply(new Mutation.SetMachine(1, Optional.of(createMachine(100))));
+        chunk.apply(new Mutation.SetMachine(256, Optional.of(createMachine(1703))));
+        Path file = directory.resolve("area.schem");
+
+        source.exportArea(WorldBox.of(SETTINGS, new BlockPosition(offset, 0, 0), 16, 2, 16), file);
+        ImportPlan plan = target.importFile(file, corner, DEFAULT_MAPPING);
+
+        assertThat(chunk.getBlockData().getValue(0, "client/claim")).containsExactly(13);
+        assertThat(chunk.getBlockData().getValue(2, "shop/1")).isEmpty();
+        assertThat(chunk.getMachines()).containsOnlyKeys(0);
+        assertThat(plan.omittedBlockDataCount()).isEqualTo(offset);
+    }
+
+    @Test
+    void createsNoContainerInABlockThatTheMappingHasChanged() throws IOException {
+        var corner = new BlockPosition(1, 240, 0);
+        int key = corner.getBlockIndex();
+        Chunk chunk = source.getChunk(corner);
+        chunk.apply(new Mutation.SetBlock(key, SHARED_CHEST));
+        chunk.apply(new Mutation.SetContainer(key, Optional.of(BlockEntity.CHEST_SPEC)));
+        chunk.apply(new Mutation.SetSlot(key, 0, ItemStack.of(LAMP, 20)));
+        chunk.apply(new Mutation.SetBlockData(key, "shop/1", new byte[] {1}));
+        Path file = directory.resolve("area.schem");
+        source.exportArea(WorldBox.of(SETTINGS, corner, 1, 1, 1), file);
+        NameMapping toAir = loadMapping("chest = air");
+        NameMapping toStone = loadMapping("chest = stone");
+
+        assertThatThrownBy(() -> target.importFile(file, corner, toAir)).hasMessageContaining("would become air");
+        assertThatThrownBy(() -> target.importFile(file, corner, toStone)).hasMessageContaining("no chest");
+        ImportPlan plan = target.importFile(file, corner, loadMapping("chest = air\nstudio:lamp = air"));
+
+        assertThat(plan.omittedItemCount()).isEqualTo(20);
+        assertThat(target.getChunk(corner).getContainers()).isEmpty();
+        assertThat(target.getChunk(corner).getBlockData().getValue(key, "shop/1"))
+                .isEmpty();
+    }
+
+    @Test
+    void keepsAFileThatAppearsDuringTheExport() throws IOException {
+        Path file = Files.writeString(directory.resolve("area.schem"), "another export");
+
+        assertThatThrownBy(() -> source.exportArea(WorldBox.of(SETTINGS, new BlockPosition(0, 0, 0), 1, 1, 1), file))
+                .hasCauseInstanceOf(FileAlreadyExistsException.class);
+
+        assertThat(file).hasContent("another export");
+    }
+
     @Test
     void refusesAnEditAtClusterVersion1() {
         var corner = new BlockPosition(0, 0, 0);
         Path file = directory.resolve("area.schem");
         source.exportArea(WorldBox.of(SETTINGS, corner, 1, 1, 1), file);
-        ImportPlan plan = ImportPlan.create(Schematic.readFile(file), DEFAULT_MAPPING, SETTINGS, corner, "");
+        ImportPlan plan = ImportPlan.create(
+                Schematic.readFile(file), DEFAULT_MAPPING, source.createReader(), ImportOptions.of(corner));
         target.clusterVersion = 1;
 
         ExecutionResult result = target.runEdit(plan.chunks().getFirst());
 
         assertThat(((ExecutionResult.Rejected) result).reason()).contains("required_version=2");
         assertThat(target.getChunk(corner).getBlockData().isEmpty()).isTrue();
+    }
+
+    private NameMapping loadMapping(String text) throws IOException {
+        return new NameMapping(
+                MemoryWorld.CONTENT, Optional.of(Files.writeString(directory.resolve("names.txt"), text)));
+    }
+
+    private static Machine createMachine(int ruleId) {
+        return new Machine(ruleId, "test", new Machine.Schedule(20, 0), new byte[0]);
     }
 
     private static BlockPosition drawCorner(Random random, int height) {

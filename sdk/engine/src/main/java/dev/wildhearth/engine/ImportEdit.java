@@ -7,6 +7,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Terrain;
+import dev.wildhearth.world.imports.ChunkAttachments;
 import dev.wildhearth.world.imports.ChunkImport;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.util.List;
@@ -89,13 +90,13 @@ public final class ImportEdit {
         }
     }
 
-    /** Removes the machines, block data and pending updates in the box. */
+    /** Removes the machines, block data and pending updates in the box, apart from the {@link ChunkAttachments}. */
     private void removeAttachments(WorkingSet workingSet, Chunk chunk) {
         for (int blockIndex : chunkImport.listReplacedMachines(chunk)) {
             workingSet.applyMutation(chunk, new Mutation.SetMachine(blockIndex, Optional.empty()));
         }
         for (Mutation.SetBlockData entry : chunk.getBlockData().listEntries("")) {
-            if (isReplaceable(entry)) {
+            if (isReplaceable(entry) && !ChunkAttachments.isChunkData(entry.blockIndex())) {
                 workingSet.applyMutation(
                         chunk, new Mutation.SetBlockData(entry.blockIndex(), entry.key(), new byte[0]));
             }
@@ -124,7 +125,9 @@ public final class ImportEdit {
             case Mutation.SetBlockData set
             when isReplaceable(set) -> {
                 CustomDataAccess.requireValidUnicode(set.key());
-                workingSet.applyMutation(chunk, set);
+                if (!ChunkAttachments.isChunkData(set.blockIndex())) {
+                    workingSet.applyMutation(chunk, set);
+                }
             }
             default ->
                 throw new IllegalArgumentException(

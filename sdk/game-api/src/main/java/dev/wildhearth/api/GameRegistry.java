@@ -2,6 +2,7 @@ package dev.wildhearth.api;
 
 import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.ItemDefinition;
+import dev.wildhearth.world.Machine;
 import java.util.Optional;
 import java.util.Set;
 
@@ -10,7 +11,7 @@ import java.util.Set;
  * world and must never change meaning. Ids below 1000 are reserved for the built-in rules.
  */
 public interface GameRegistry {
-    int FIRST_PLUGIN_RULE_ID = 1000;
+    int FIRST_PLUGIN_RULE_ID = Machine.FIRST_PLUGIN_RULE_ID;
 
     /** Adds a rule that runs when a player sends an edit with {@code ruleId} as its action id. */
     void addAction(int ruleId, Rule<?, ActionTransaction> rule);

@@ -9,6 +9,9 @@ import java.time.Duration;
  * @param configuration the payload of the rule
  */
 public record Machine(int ruleId, String label, Schedule schedule, byte[] configuration) {
+    /** Lower rule ids are those of the built-in game. */
+    public static final int FIRST_PLUGIN_RULE_ID = 1000;
+
     private static final int MAX_LABEL_LENGTH = 64;
 
     /** A step is due in each tick where {@code tick % periodTicks == phaseTicks}. */

@@ -39,8 +39,7 @@ final class Furnace implements Interceptor, BlockRule {
         for (WorldChange change : changes) {
             BlockPosition position = change.position();
             if (change instanceof WorldChange.BlockChange block && block.type() == FurnacePlugin.FURNACE) {
-                long ownerId = transaction.findAuthorId().orElse(ContainerSpec.NO_OWNER);
-                transaction.createContainer(position, new ContainerSpec(4, 64, ownerId));
+                createContainer(position, transaction.findAuthorId().orElse(ContainerSpec.NO_OWNER), transaction);
                 setStepTick(transaction.getBlockData(position), 0);
             } else if (change instanceof WorldChange.ContainerChange
                     && transaction.getBlockData(position).getValue(STEP_TICK_KEY).length > 0) {
@@ -52,6 +51,13 @@ final class Furnace implements Interceptor, BlockRule {
     @Override
     public void updateBlock(BlockPosition position, Transaction transaction) {
         CustomData data = transaction.getBlockData(position);
+        if (data.getValue(STEP_TICK_KEY).length == 0) {
+            // An import runs no interceptor.
+            if (transaction.findContainer(position).isEmpty()) {
+                createContainer(position, ContainerSpec.NO_OWNER, transaction);
+            }
+            setStepTick(data, 0);
+        }
         long remainingTicks = ByteBuffer.wrap(data.getValue(STEP_TICK_KEY)).getLong() - transaction.getCurrentTick();
         if (remainingTicks > 0) {
             // A change nearby has replaced the timer with this earlier update.
@@ -71,6 +77,10 @@ final class Furnace implements Interceptor, BlockRule {
             setStepTick(data, transaction.getCurrentTick() + STEP_TICKS);
             transaction.scheduleBlockUpdate(position, STEP_TICKS);
         }
+    }
+
+    private static void createContainer(BlockPosition position, long ownerId, Transaction transaction) {
+        transaction.createContainer(position, new ContainerSpec(4, 64, ownerId));
     }
 
     private static boolean canSmelt(Inventory contents) {

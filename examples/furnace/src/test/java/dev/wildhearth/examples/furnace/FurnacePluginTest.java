@@ -43,6 +43,19 @@ class FurnacePluginTest {
         assertThat(world.hasPendingBlockUpdates()).isFalse();
     }
 
+    /** Like an import, an update runs no interceptor. */
+    @Test
+    void completesAnImportedFurnaceAtItsFirstUpdate() {
+        runAction(PLAYER, Actions.breakBlock(toPosition(31)));
+        world.update(transaction -> transaction.setBlock(toBlock(31), FurnacePlugin.FURNACE));
+
+        assertThat(world.advanceTicks(1)).containsOnly(SAVED);
+        depositInputs(1);
+        world.advanceTicks(50);
+
+        assertThat(countFurnaceItems(FurnacePlugin.STEEL_INGOT)).isEqualTo(1);
+    }
+
     @Test
     void keepsSpeedWhileContentsChangeInEachTick() {
         for (int tick = 0; tick < 40; tick++) {

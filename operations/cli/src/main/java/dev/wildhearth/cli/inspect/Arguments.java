@@ -102,11 +102,15 @@ public final class Arguments {
     private Arguments() {}
 
     private static int[] parseIntegers(String text, int expectedCount) {
-        String[] fields = text.split(",", -1);
+        // Reports print positions in parentheses.
+        String[] fields = text.replaceFirst("^\\((.*)\\)$", "$1").split(",", -1);
         if (fields.length != expectedCount) {
             throw new TypeConversionException(
                     "expected %d comma-separated integers: value=%s".formatted(expectedCount, text));
         }
-        return Arrays.stream(fields).mapToInt(Integer::parseInt).toArray();
+        return Arrays.stream(fields)
+                .map(String::strip)
+                .mapToInt(Integer::parseInt)
+                .toArray();
     }
 }

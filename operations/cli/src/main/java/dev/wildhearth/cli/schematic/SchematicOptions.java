@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.backup.MarkerSnapshot;
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.inspect.FormatOption;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.ExportPage;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.schematic.AreaReader;
 import dev.wildhearth.schematic.NameMapping;
@@ -51,8 +52,19 @@ final class SchematicOptions {
                 Optional.ofNullable(mappingFile));
     }
 
+    /** The first read captures the snapshot. */
     static AreaReader openSnapshot(Cluster cluster) {
-        return new AreaReader(cluster.getWorldSettings(), MarkerSnapshot.capture(cluster)::exportPage);
+        return new AreaReader(cluster.getWorldSettings(), new AreaReader.PageSource() {
+            private @Nullable MarkerSnapshot snapshot;
+
+            @Override
+            public ExportPage exportPage(int partition, long startKey) {
+                if (snapshot == null) {
+                    snapshot = MarkerSnapshot.capture(cluster);
+                }
+                return snapshot.exportPage(partition, startKey);
+            }
+        });
     }
 
     void printReport(ReportSupplier supplier) throws IOException {

@@ -6,7 +6,9 @@ import dev.wildhearth.cli.inspect.Arguments;
 import dev.wildhearth.codec.ClusterVersionException;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.schematic.AreaReader;
 import dev.wildhearth.schematic.ChunkSender;
+import dev.wildhearth.schematic.ImportOptions;
 import dev.wildhearth.schematic.ImportPlan;
 import dev.wildhearth.schematic.ImportProgress;
 import dev.wildhearth.schematic.Schematic;
@@ -16,6 +18,8 @@ import dev.wildhearth.world.imports.ChunkImport;
 import dev.wildhearth.world.imports.ImportCounts;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -38,7 +42,8 @@ public final class WorldImportCommand implements Callable<Integer> {
             long destroyedItemCount,
             long removedMachineCount,
             long omittedItemCount,
-            long omittedEntityCount) {}
+            long omittedEntityCount,
+            long omittedBlockDataCount) {}
 
     @Mixin
     private final SchematicOptions options = new SchematicOptions();
@@ -57,6 +62,13 @@ public final class WorldImportCommand implements Callable<Integer> {
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             description = "Makes this a new import of a file that was imported there before, with new items.")
     private String label = "";
+
+    @Option(
+            names = "--container-block",
+            paramLabel = "NAME",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "A block of the game, other than a chest, that may receive the file's items. Repeatable.")
+    private List<String> containerBlocks = new ArrayList<>();
 
     @Option(
             names = "--apply",
@@ -81,7 +93,8 @@ public final class WorldImportCommand implements Callable<Integer> {
 
     private Report runImport(Cluster cluster) {
         PrintWriter errorOutput = options.directoryOption.getErrorOutput();
-        ImportPlan plan = createPlan(cluster);
+        AreaReader reader = SchematicOptions.openSnapshot(cluster);
+        ImportPlan plan = createPlan(cluster, reader);
         ImportProgress result;
         if (appliesChanges) {
             var bar = new ProgressBar(errorOutput, "Importing", plan.chunks().size());
@@ -92,7 +105,7 @@ public final class WorldImportCommand implements Callable<Integer> {
                             progress -> bar.showProgress(progress.countFinishedChunks()))
                     .join();
         } else {
-            result = plan.previewChanges(SchematicOptions.openSnapshot(cluster));
+            result = plan.previewChanges(reader);
             errorOutput.println("This is a preview, and nothing has changed. Add --apply to make these changes.");
         }
         if (result.earlierChunkCount() > 0) {
@@ -114,10 +127,11 @@ public final class WorldImportCommand implements Callable<Integer> {
                 counts.destroyedItemCount(),
                 counts.removedMachineCount(),
                 plan.omittedItemCount(),
-                plan.omittedEntityCount());
+                plan.omittedEntityCount(),
+                plan.omittedBlockDataCount());
     }
 
-    private ImportPlan createPlan(Cluster cluster) {
+    private ImportPlan createPlan(Cluster cluster, AreaReader reader) {
         Schematic schematic = Schematic.readFile(options.getFile());
         AdminSession session = AdminSession.open(cluster);
         // A command learns the cluster version from its first answer.
@@ -127,6 +141,9 @@ public final class WorldImportCommand implements Callable<Integer> {
                     "world import", ChunkImport.CLUSTER_VERSION, session.getClusterVersion()));
         }
         return ImportPlan.create(
-                schematic, options.loadMapping(cluster), cluster.getWorldSettings(), requireNonNull(origin), label);
+                schematic,
+                options.loadMapping(cluster),
+                reader,
+                new ImportOptions(requireNonNull(origin), label, containerBlocks));
     }
 }

@@ -51,6 +51,15 @@ public final class DurableFiles {
     }
 
     public static void replaceFile(Path file, InputStream contents) {
+        writeFile(file, contents, true);
+    }
+
+    /** Atomically writes a new file, and fails if {@code file} exists or appears meanwhile. */
+    public static void createFile(Path file, InputStream contents) {
+        writeFile(file, contents, false);
+    }
+
+    private static void writeFile(Path file, InputStream contents, boolean replacesFile) {
         Path directory = getParent(file);
         createDirectories(directory);
         try {
@@ -63,13 +72,26 @@ public final class DurableFiles {
                     FileOwnership.inheritOwner(temporaryFile);
                 }
                 channel.force(true);
-                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+                if (replacesFile) {
+                    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+                } else {
+                    publishNewFile(temporaryFile, file);
+                }
             } finally {
                 Files.deleteIfExists(temporaryFile);
             }
             syncPath(directory);
         } catch (IOException e) {
             throw createFailure("write", file, e);
+        }
+    }
+
+    private static void publishNewFile(Path temporaryFile, Path file) throws IOException {
+        try {
+            Files.createLink(file, temporaryFile);
+        } catch (IOException _) {
+            // Without hard links, the check for an existing file is a separate step.
+            Files.move(temporaryFile, file);
         }
     }
 

@@ -69,6 +69,12 @@ public record ChunkImport(
     }
 
     public int[] listReplacedMachines(Chunk chunk) {
-        return chunk.getMachines().keySet().intStream().filter(box::contains).toArray();
+        return chunk.getMachines()
+                .keySet()
+                .intStream()
+                .filter(index -> box.contains(index)
+                        && !ChunkAttachments.isGameMachine(
+                                index, chunk.getMachines().get(index)))
+                .toArray();
     }
 }

@@ -40,7 +40,7 @@ record ImportOperator(SimulatedCluster cluster) {
                         importId, id, ChunkBox.ofIntersection(id, min, max), terrain, contents.apply(id)));
             }
         }
-        return new ImportPlan(new WorldBox(min, max), chunks, 0, 0);
+        return new ImportPlan(new WorldBox(min, max), chunks, 0, 0, 0);
     }
 
     CompletableFuture<ImportProgress> startImport(ImportPlan plan) {

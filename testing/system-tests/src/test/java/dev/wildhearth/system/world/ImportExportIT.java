@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.wildhearth.backup.ClusterSource;
 import dev.wildhearth.backup.ContinuousBackup;
+import dev.wildhearth.backup.MarkerSnapshot;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.launcher.Cluster;
@@ -15,7 +16,9 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.schematic.AreaReader;
 import dev.wildhearth.schematic.ChunkSender;
+import dev.wildhearth.schematic.ImportOptions;
 import dev.wildhearth.schematic.ImportPlan;
 import dev.wildhearth.schematic.NameMapping;
 import dev.wildhearth.schematic.Schematic;
@@ -65,7 +68,7 @@ class ImportExportIT {
             config = config.withField(setting.getKey(), setting.getValue());
         }
         ClusterInitializer.initializeCluster(source, config, 1);
-        String importCommand = "world import %s --at %d,0,%d".formatted(file, OFFSET_BLOCKS, OFFSET_BLOCKS);
+        String importCommand = "world import %s --at (%d,0,%d)".formatted(file, OFFSET_BLOCKS, OFFSET_BLOCKS);
         try (var cluster = new RunningCluster(source)) {
             WildhearthClient player = cluster.connectPlayer(cluster.issueToken(1));
             List.of(FIRST_CHEST, LAST_CHEST, translate(LAST_CHEST)).forEach(chest -> installChest(player, chest));
@@ -141,8 +144,12 @@ class ImportExportIT {
                         .fetchContent(),
                 Optional.empty());
         var origin = new BlockPosition(OFFSET_BLOCKS, 0, OFFSET_BLOCKS);
-        ImportPlan plan = ImportPlan.create(Schematic.readFile(file), mapping, cluster.getWorldSettings(), origin, "");
-        var part = new ImportPlan(plan.box(), plan.chunks().subList(0, chunkCount), 0, 0);
+        ImportPlan plan = ImportPlan.create(
+                Schematic.readFile(file),
+                mapping,
+                new AreaReader(cluster.getWorldSettings(), MarkerSnapshot.capture(cluster)::exportPage),
+                ImportOptions.of(origin));
+        var part = new ImportPlan(plan.box(), plan.chunks().subList(0, chunkCount), 0, 0, 0);
         RunningCluster.awaitResult(ChunkSender.sendChunks(cluster.getAdminContext(), part, Integer.MAX_VALUE, _ -> {}));
     }
 
