@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.api.Entity;
 import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.Motion;
@@ -25,7 +26,7 @@ public sealed interface EntityEdit {
 
     PreparedEdit prepareRun(Engine engine);
 
-    /** Moves an entity to the chunk in which its motion has it, which was {@code targetChunkId}. Interceptors see it.
+    /** Moves an entity to the next chunk of its path, which was {@code targetChunkId}. Interceptors see it.
      * {@code startedStepTick} is the due tick of the last step that the planner has started, or 0. */
     record Crossing(
             EntityState entity, ResourceId chunkId, ResourceId targetChunkId, boolean isIsolated, long startedStepTick)
@@ -57,7 +58,8 @@ public sealed interface EntityEdit {
                 EntityOperations entities = workingSet.getEntities();
                 Motion motion = entry.getState().motion();
                 if (motion.equals(entity.motion())) {
-                    entities.setMotion(entry, Motion.ofRest(entities.computePosition(entry)));
+                    EntityPosition exit = PathExit.findNextPosition(motion, chunkId, entities.getTick());
+entities.setMotion(entry, Motion.ofRest(exit.clampToChunk(chunkId)));
                     entities.getVersioner().excludeMutations();
                 }
             });

@@ -103,9 +103,19 @@ final class EntityOperations {
         return key == EntityTable.NO_KEY ? null : new Entry(chunk, key);
     }
 
+    /** Like {@link #traceEntry}, for a client's hint. A teleport's destination is not for those who come by later. */
+    @Nullable
+    Entry traceHint(long entityId, ResourceId hintChunkId) {
+        return traceEntry(entityId, hintChunkId, tick - DEPARTURE_RETENTION_TICKS);
+    }
+
     /** Like {@link #findEntry}, but also follows the entity's recent departures. */
     @Nullable
     Entry traceEntry(long entityId, ResourceId hintChunkId) {
+        return traceEntry(entityId, hintChunkId, Long.MIN_VALUE);
+    }
+
+    private @Nullable Entry traceEntry(long entityId, ResourceId hintChunkId, long minTeleportTick) {
         ResourceId chunkId = hintChunkId;
         for (int count = 0; count <= MAX_DEPARTURE_COUNT; count++) {
             Entry entry = findEntry(entityId, chunkId);
@@ -113,7 +123,13 @@ final class EntityOperations {
             if (entry != null || departure == null) {
                 return entry;
             }
-            chunkId = departure.targetChunkId();
+            ResourceId targetId = departure.targetChunkId();
+            if (departure.tick() < minTeleportTick
+                    && (Math.abs(targetId.getChunkX() - chunkId.getChunkX()) > 1
+                            || Math.abs(targetId.getChunkZ() - chunkId.getChunkZ()) > 1)) {
+                return null;
+            }
+            chunkId = targetId;
         }
         return null;
     }
@@ -164,7 +180,7 @@ final class EntityOperations {
             waypointTick += segment.durationTicks();
             requireInsideWorld(motion.computePosition(waypointTick));
         }
-        ResourceId chunkId = motion.computePosition(tick).getChunkId();
+        ResourceId chunkId = PathExit.findNextPosition(motion, entry.chunk().getId(), tick).getChunkId();
         if (!chunkId.equals(entry.chunk().getId())) {
             moveEntity(entry, entry.getState().withMotion(motion), chunkId);
         } else if (!motion.equals(entry.getState().motion())) {

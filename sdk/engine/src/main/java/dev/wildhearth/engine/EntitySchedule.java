@@ -76,7 +76,7 @@ public final class EntitySchedule {
             }
             long exitTick = progress.findExitTick(entity.motion(), chunk.getId(), tick);
             if (exitTick == tick) {
-                ResourceId targetId = entity.motion().computePosition(tick).getChunkId();
+                ResourceId targetId = PathExit.findNextPosition(entity.motion(), chunk.getId(), tick).getChunkId();
                 dueEdits.add(new EntityEdit.Crossing(entity, chunk.getId(), targetId, isNew, progress.startedTick));
                 progressById.remove(entity.id());
                 continue;

@@ -232,7 +232,7 @@ abstract class RuleContext implements Transaction {
     @Override
     public Optional<Entity> findEntity(long entityId, BlockPosition hint) {
         EntityOperations entities = workingSet.getEntities();
-        return Optional.ofNullable(entities.traceEntry(entityId, hint.getChunkId()))
+        return Optional.ofNullable(entities.traceHint(entityId, hint.getChunkId()))
                 .map(entities::createAccess);
     }
 

@@ -1,5 +1,7 @@
 package dev.wildhearth.engine;
 
+import java.awt.geom.Line2D;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -377,6 +379,79 @@ class EntityTest {
         long cartId = spawnCart(cart -> cart.moveTo(START.addBlocks(5, 0, 0), 10));
         assertThat(world.advanceTicks(40)).extracting(Outcome::reason).containsExactly("ruleId=998");
         assertThat(world.getEntityPosition(cartId).toBlockPosition()).isEqualTo(HINT);
+    }
+
+    /** A backdated motion is as late as one whose worker has paused. The fastest paths cover 256 blocks in a tick. */
+    @Test
+    void crossesNoChunkWithoutItsInterceptor() {
+        var random = new Random(1);
+        int stopCount = 0;
+        for (int count = 0; count < 200; count++) {
+            world = new TestWorld(plugin);
+            world.advanceTicks(1000);
+            int wallChunkX = random.nextInt(2, 12);
+            var arrivals = new ArrayList<>(List.of(START.getChunkId()));
+            interceptor = (newChanges, _) -> newChanges.stream()
+                    .filter(change -> ((EntityChange) change).kind() == EntityChange.Kind.ARRIVED)
+                    .map(change -> change.position().getChunkId())
+                    .forEach(chunkId -> {
+                        if (chunkId.getChunkX() == wallChunkX) {
+                            throw new RejectionException("closed");
+                        }
+                        arrivals.add(chunkId);
+                    });
+            var motion = new Motion(START, world.<Long>query(Transaction::getCurrentTick) - random.nextInt(100), List.of());
+            for (int index = random.nextInt(4); index >= 0; index--) {
+                motion = motion.withSegmentTo(
+                        EntityPosition.ofBlocks(random.nextDouble(256), 200, random.nextDouble(256)),
+                        random.nextInt(1, random.nextBoolean() ? 4 : 80));
+            }
+            long cartId = spawnCart(_ -> {});
+            Motion path = motion;
+            if (!runAction(transaction -> transaction.getEntity(cartId, HINT).setMotion(path)).equals(Outcome.SAVED)) {
+                continue;
+            }
+
+            boolean isStopped = !world.advanceTicks(500).stream().allMatch(Outcome.SAVED::equals);
+
+            for (int index = 1; index < arrivals.size(); index++) {
+                assertThat(arrivals.get(index).getChunkX() - arrivals.get(index - 1).getChunkX()).isBetween(-1, 1);
+                assertThat(arrivals.get(index).getChunkZ() - arrivals.get(index - 1).getChunkZ()).isBetween(-1, 1);
+            }
+            EntityPosition end = world.getEntityPosition(cartId);
+            if (isStopped) {
+                stopCount++;
+                assertThat(end.toBlockPosition().x()).isEqualTo(16 * wallChunkX - 1);
+                assertThat(computeDistanceFromPath(end, path)).isLessThan(1.5);
+            } else {
+                assertThat(end).isEqualTo(path.computeEnd());
+                assertThat(end.getChunkId().getChunkX()).isLessThan(wallChunkX);
+            }
+        }
+        assertThat(stopCount).isBetween(50, 190);
+    }
+
+    @Test
+    void tellsNoBystanderWhereAnEntityWasTeleported() {
+        long cartId = spawnCart(cart -> cart.teleportTo(EntityPosition.ofBlocks(3333, 64, 2777)));
+        Consumer<ActionTransaction> opening =
+                transaction -> transaction.openContainer(transaction.getEntity(cartId, HINT));
+
+        assertThat(runAction(opening).reason()).isEqualTo("out of reach: position=" + HINT);
+        world.advanceTicks(201);
+        assertThat(runAction(opening).reason()).startsWith("no entity");
+    }
+
+    private static double computeDistanceFromPath(EntityPosition position, Motion path) {
+        double distance = Double.MAX_VALUE;
+        long tick = path.startTick();
+        for (Motion.Segment segment : path.segments()) {
+            EntityPosition start = path.computePosition(tick);
+            tick += segment.durationTicks();
+            EntityPosition end = path.computePosition(tick);
+            distance = Math.min(distance, Line2D.ptSegDist(start.x(), start.z(), end.x(), end.z(), position.x(), position.z()));
+        }
+        return distance / EntityPosition.UNITS_PER_BLOCK;
     }
 
     private long spawnCart(Consumer<Entity> setup) {

@@ -13,9 +13,10 @@ public interface Authorization {
         }
     }
 
+    /** The player receives the reason, so it omits {@code target}, which can be where an entity or a player has gone. */
     default void requireReach(BlockPosition target) {
         if (!getActor().canReach(target)) {
-            throw new RejectionException("out of reach: position=" + getActor().position() + " target=" + target);
+            throw new RejectionException("out of reach: position=" + getActor().position());
         }
     }
 }
