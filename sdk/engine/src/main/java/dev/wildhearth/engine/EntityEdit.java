@@ -1,7 +1,7 @@
 package dev.wildhearth.engine;
 
-import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.api.Entity;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.Mutation;
@@ -59,7 +59,7 @@ public sealed interface EntityEdit {
                 Motion motion = entry.getState().motion();
                 if (motion.equals(entity.motion())) {
                     EntityPosition exit = PathExit.findNextPosition(motion, chunkId, entities.getTick());
-entities.setMotion(entry, Motion.ofRest(exit.clampToChunk(chunkId)));
+                    entities.setMotion(entry, Motion.ofRest(exit.clampToChunk(chunkId)));
                     entities.getVersioner().excludeMutations();
                 }
             });

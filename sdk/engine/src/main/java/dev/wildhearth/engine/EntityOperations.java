@@ -180,7 +180,8 @@ final class EntityOperations {
             waypointTick += segment.durationTicks();
             requireInsideWorld(motion.computePosition(waypointTick));
         }
-        ResourceId chunkId = PathExit.findNextPosition(motion, entry.chunk().getId(), tick).getChunkId();
+        ResourceId chunkId =
+                PathExit.findNextPosition(motion, entry.chunk().getId(), tick).getChunkId();
         if (!chunkId.equals(entry.chunk().getId())) {
             moveEntity(entry, entry.getState().withMotion(motion), chunkId);
         } else if (!motion.equals(entry.getState().motion())) {

@@ -76,7 +76,8 @@ public final class EntitySchedule {
             }
             long exitTick = progress.findExitTick(entity.motion(), chunk.getId(), tick);
             if (exitTick == tick) {
-                ResourceId targetId = PathExit.findNextPosition(entity.motion(), chunk.getId(), tick).getChunkId();
+                ResourceId targetId = PathExit.findNextPosition(entity.motion(), chunk.getId(), tick)
+                        .getChunkId();
                 dueEdits.add(new EntityEdit.Crossing(entity, chunk.getId(), targetId, isNew, progress.startedTick));
                 progressById.remove(entity.id());
                 continue;

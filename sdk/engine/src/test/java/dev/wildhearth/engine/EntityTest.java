@@ -1,7 +1,5 @@
 package dev.wildhearth.engine;
 
-import java.awt.geom.Line2D;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,9 +23,11 @@ import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.Outcome;
+import java.awt.geom.Line2D;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -400,7 +400,8 @@ class EntityTest {
                         }
                         arrivals.add(chunkId);
                     });
-            var motion = new Motion(START, world.<Long>query(Transaction::getCurrentTick) - random.nextInt(100), List.of());
+            var motion =
+                    new Motion(START, world.<Long>query(Transaction::getCurrentTick) - random.nextInt(100), List.of());
             for (int index = random.nextInt(4); index >= 0; index--) {
                 motion = motion.withSegmentTo(
                         EntityPosition.ofBlocks(random.nextDouble(256), 200, random.nextDouble(256)),
@@ -408,15 +409,20 @@ class EntityTest {
             }
             long cartId = spawnCart(_ -> {});
             Motion path = motion;
-            if (!runAction(transaction -> transaction.getEntity(cartId, HINT).setMotion(path)).equals(Outcome.SAVED)) {
+            if (!runAction(transaction -> transaction.getEntity(cartId, HINT).setMotion(path))
+                    .equals(Outcome.SAVED)) {
                 continue;
             }
 
             boolean isStopped = !world.advanceTicks(500).stream().allMatch(Outcome.SAVED::equals);
 
             for (int index = 1; index < arrivals.size(); index++) {
-                assertThat(arrivals.get(index).getChunkX() - arrivals.get(index - 1).getChunkX()).isBetween(-1, 1);
-                assertThat(arrivals.get(index).getChunkZ() - arrivals.get(index - 1).getChunkZ()).isBetween(-1, 1);
+                assertThat(arrivals.get(index).getChunkX()
+                                - arrivals.get(index - 1).getChunkX())
+                        .isBetween(-1, 1);
+                assertThat(arrivals.get(index).getChunkZ()
+                                - arrivals.get(index - 1).getChunkZ())
+                        .isBetween(-1, 1);
             }
             EntityPosition end = world.getEntityPosition(cartId);
             if (isStopped) {
@@ -449,7 +455,8 @@ class EntityTest {
             EntityPosition start = path.computePosition(tick);
             tick += segment.durationTicks();
             EntityPosition end = path.computePosition(tick);
-            distance = Math.min(distance, Line2D.ptSegDist(start.x(), start.z(), end.x(), end.z(), position.x(), position.z()));
+            distance = Math.min(
+                    distance, Line2D.ptSegDist(start.x(), start.z(), end.x(), end.z(), position.x(), position.z()));
         }
         return distance / EntityPosition.UNITS_PER_BLOCK;
     }

@@ -123,10 +123,14 @@ final class SessionDeadlines {
         inheritedSessions.remove(session.getId());
     }
 
-    /** Returns whether the caller must commit a silence of 0, and then call {@link #finishSilenceReset}, before it renews. */
-    boolean startSilenceReset(Session session) {
+    /**
+     * Returns whether the caller must commit a silence of 0, and then call {@link #finishSilenceReset}, before it renews.
+     *
+     * @param needsCommit whether the renewal must wait for the earlier proposals in any case
+     */
+    boolean startSilenceReset(Session session, boolean needsCommit) {
         Deadline deadline = getDeadline(session);
-        deadline.isResetPending = deadline.recordedSilenceNanos > 0;
+        deadline.isResetPending = needsCommit || deadline.recordedSilenceNanos > 0;
         return deadline.isResetPending;
     }
 

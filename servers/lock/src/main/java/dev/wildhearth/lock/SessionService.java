@@ -31,8 +31,11 @@ final class SessionService implements LockState.Observer {
     private final DeadlineClockService deadlineClock;
     private final Set<Client> clients = new LinkedHashSet<>();
 
-    /** The renewals that wait for the reset of their session's silence. */
+    /** The renewals that wait for the reset of their session's silence, which follows the last record of the world time. */
     private final Map<SessionId, List<Runnable>> deferredRenewals = new HashMap<>();
+
+    /** The sessions whose workers wait for the world clock before they are told. */
+    private final Set<SessionId> unansweredIds = new LinkedHashSet<>();
 
     SessionService(ReplicaContext context, PlanningService planning, WorldClockService worldClock) {
         this.context = context;
@@ -53,6 +56,7 @@ final class SessionService implements LockState.Observer {
     /** Confirms leadership first: an expiry in an isolated leader's log would commit if it won the next election. */
     void expireOverdueSessions() {
         context.replica().confirmLeadership(() -> {
+            listUnansweredSessions().forEach(session -> deadlines.startTerm(session, context.getMonotonicNanos()));
             deadlines
                     .decideExpiries(context.getMonotonicNanos())
                     .forEach(sessionId -> context.proposeCommand(new LockCommand.ExpireSession(sessionId)));
@@ -76,6 +80,7 @@ final class SessionService implements LockState.Observer {
     @Override
     public void onSessionEnded(SessionId sessionId, SessionEndReason reason) {
         deadlines.removeSession(sessionId);
+        unansweredIds.remove(sessionId);
         clients.stream()
                 .filter(client -> sessionId.equals(client.renewedSessionId))
                 .forEach(client -> client.connection.send(new SessionProtocol.Ended(sessionId)));
@@ -93,6 +98,7 @@ final class SessionService implements LockState.Observer {
             var response = new SessionProtocol.WitnessChanged(context.state().createWitness());
             clients.forEach(client -> client.connection.send(response));
         }
+        sendOpenedSessions();
     }
 
     @Override
@@ -127,17 +133,43 @@ final class SessionService implements LockState.Observer {
                     SessionId.MAX_COUNTER);
             return;
         }
-        sendToProcess(
-                open.worker(),
-                open.processId(),
-                session.processId == open.processId()
-                        ? new SessionProtocol.Opened(
-                                session.getId(),
-                                session.termMillis,
-                                context.state().createWitness(),
-                                worldClock.getNanos(),
-                                deadlineClock.getMillis(session.getId()))
-                        : new SessionProtocol.Superseded(session.getId()));
+        if (session.processId == open.processId()) {
+            unansweredIds.add(session.getId());
+        } else {
+            sendToProcess(open.worker(), open.processId(), new SessionProtocol.Superseded(session.getId()));
+        }
+    }
+
+    /** The world clock skips ahead only once every inherited session has been replaced or has ended without a renewal. */
+    private void sendOpenedSessions() {
+        if (unansweredIds.isEmpty()) {
+            return;
+        }
+        if (!worldClock.isSet()) {
+            if (unansweredIds.size() < sessions.getSessions().size()) {
+                return;
+            }
+            worldClock.startClock();
+        }
+        List<Session> openedSessions = listUnansweredSessions();
+        unansweredIds.clear();
+        for (Session session : openedSessions) {
+            sendToProcess(
+                    session.getWorker(),
+                    session.processId,
+                    new SessionProtocol.Opened(
+                            session.getId(),
+                            session.termMillis,
+                            context.state().createWitness(),
+                            worldClock.getNanos(),
+                            deadlineClock.getMillis(session.getId())));
+        }
+    }
+
+    private List<Session> listUnansweredSessions() {
+        return unansweredIds.stream()
+                .map(id -> sessions.findSession(id).orElseThrow())
+                .toList();
     }
 
     private void sendToProcess(NodeId worker, long processId, SessionProtocol.Response response) {
@@ -161,11 +193,7 @@ final class SessionService implements LockState.Observer {
             switch (request) {
                 case SessionProtocol.Open open -> {
                     processId = open.processId();
-                    if (open.worldNanos() > 0) {
-                        worldClock.adoptWorkerTime(open.worldNanos());
-                    } else {
-                        worldClock.startClock(open.wallClockMillis());
-                    }
+                    worldClock.recordSessionlessTime(open.worldNanos(), open.wallClockMillis());
                     open.formerProcessIds()
                             .forEach(formerId -> context.proposeCommand(
                                     new LockCommand.CloseSession(connection.getPeer(), formerId)));
@@ -179,10 +207,7 @@ final class SessionService implements LockState.Observer {
                                 planning.getInitialShare()));
                     }
                 }
-                case SessionProtocol.Renew renew -> {
-                    worldClock.adoptWorkerTime(renew.worldNanos());
-                    renewSession(renew);
-                }
+                case SessionProtocol.Renew renew -> renewSession(renew);
                 case SessionProtocol.RestoreWitness restore ->
                     context.proposeCommand(new LockCommand.RestoreWitness(restore.witness()));
                 case SessionProtocol.Close close -> {
@@ -208,14 +233,16 @@ final class SessionService implements LockState.Observer {
                 context.replica().confirmLeadership(() -> connection.send(new SessionProtocol.Ended(sessionId)));
                 return;
             }
+            worldClock.adoptWorkerTime(renew.worldNanos());
             deadlineClock.adoptWorkerTime(renew.deadlineClockMillis());
+            sendOpenedSessions();
             if (renew.isDraining() && !session.placement.isDraining()) {
                 context.proposeCommand(new LockCommand.DrainSession(sessionId));
             }
             deadlines.setUnreachablePartitionCount(session, renew.unreachablePartitionCount());
             if (!deadlines.isRenewable(session)) {
                 connection.send(new SessionProtocol.RenewalRefused());
-            } else if (deadlines.startSilenceReset(session)) {
+            } else if (deadlines.startSilenceReset(session, !worldClock.isRecorded())) {
                 deferRenewal(sessionId, () -> renewSession(renew));
             } else {
                 long receivedAtMillis = context.node().loop().getWallClockMillis();

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Keeps the {@linkplain WorldClock world time} for one leadership term. The replicated time lags, so a new leader continues
  * from the clock of a running worker, or else skips as far as the earlier leader's workers can have run past the record.
+ * That distance is bounded because renewals wait while the record is overdue.
  */
 final class WorldClockService implements LockState.Observer {
     private static final Duration RECORD_INTERVAL = Duration.ofSeconds(5);
@@ -17,11 +18,17 @@ final class WorldClockService implements LockState.Observer {
 
     private final ReplicaContext context;
     private final WorldClock clock;
+
+    /** The latest clock of the workers that have asked for a session before {@link #clock} was set. */
+    private final WorldClock sessionlessClock;
+
+    private long maxWallClockMillis;
     private long proposedMillis;
 
     WorldClockService(ReplicaContext context) {
         this.context = context;
         clock = new WorldClock(context.node().loop());
+        sessionlessClock = new WorldClock(context.node().loop());
     }
 
     /** Returns the time for a response to a worker whose request this term has handled. */
@@ -29,31 +36,48 @@ final class WorldClockService implements LockState.Observer {
         return clock.getNanos();
     }
 
-    /** Returns the time, or the last recorded one if no worker has contacted this leader. */
-    long estimateMillis() {
-        return Math.max(clock.getMillis(), getRecordedMillis());
+    boolean isSet() {
+        return clock.isSet();
     }
 
-    /** Handles the clock of a worker that has had a session. */
+    /** Returns whether a worker that is renewed now stays within the time that a later leader would skip. */
+    boolean isRecorded() {
+        return clock.getMillis() - context.state().getWorldMillis()
+                <= RECORD_INTERVAL.plus(RECORD_DELAY).toMillis();
+    }
+
+    /** Returns the time, or a lower bound until the clock is set. */
+    long estimateMillis() {
+        return Math.max(Math.max(clock.getMillis(), sessionlessClock.getMillis()), getRecordedMillis());
+    }
+
+    /** Handles the clock of a worker whose session is open. No leader has skipped any time since that session began. */
     void adoptWorkerTime(long worldNanos) {
-        clock.advanceTo(Math.max(worldNanos, TimeUnit.MILLISECONDS.toNanos(getRecordedMillis())));
+        clock.advanceTo(Math.max(worldNanos, TimeUnit.MILLISECONDS.toNanos(estimateMillis())));
         recordTimeIfDue();
     }
 
-    /**
-     * Sets the clock for a worker that has none. A world without a time takes the later of two wall clocks, because one
-     * that is behind would delay the timers that an earlier release has stored.
-     */
-    void startClock(long workerWallClockMillis) {
-        if (clock.isSet()) {
-            return;
+    /** Handles the clocks of a worker that asks for a session. It may have missed a skip, so it cannot set the clock. */
+    void recordSessionlessTime(long worldNanos, long wallClockMillis) {
+        maxWallClockMillis = Math.max(maxWallClockMillis, wallClockMillis);
+        if (worldNanos > 0) {
+            (clock.isSet() ? clock : sessionlessClock).advanceTo(worldNanos);
+            recordTimeIfDue();
         }
+    }
+
+    /**
+     * Sets the clock once no open session's worker has one. A world without a time takes the later of two wall clocks,
+     * because one that is behind would delay the timers that an earlier release has stored.
+     */
+    void startClock() {
         if (getRecordedMillis() > 0) {
             skipUnrecordedTime(getRecordedMillis());
+        } else if (sessionlessClock.isSet()) {
+            adoptWorkerTime(sessionlessClock.getNanos());
         } else {
-            clock.advanceTo(TimeUnit.MILLISECONDS.toNanos(
-                    Math.max(workerWallClockMillis, context.node().loop().getWallClockMillis())));
-            recordTimeIfDue();
+            adoptWorkerTime(TimeUnit.MILLISECONDS.toNanos(
+                    Math.max(maxWallClockMillis, context.node().loop().getWallClockMillis())));
         }
     }
 
@@ -74,8 +98,7 @@ final class WorldClockService implements LockState.Observer {
     private void skipUnrecordedTime(long recordedMillis) {
         Duration maxLag =
                 RECORD_INTERVAL.plus(RECORD_DELAY).plus(context.settings().sessionTerm());
-        clock.advanceTo(maxLag.plusMillis(recordedMillis).toNanos());
-        recordTimeIfDue();
+        adoptWorkerTime(maxLag.plusMillis(recordedMillis).toNanos());
     }
 
     private long getRecordedMillis() {

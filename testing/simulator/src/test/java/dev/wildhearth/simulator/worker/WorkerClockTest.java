@@ -15,6 +15,8 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -122,9 +124,102 @@ class WorkerClockTest {
         }
     }
 
+    @Test
+    void ticksContinueAfterFullLockDisksAndPowerLoss() {
+        try (TestCluster cluster = startTickReader()) {
+            PlayerClient player = cluster.logIn(1);
+            readTick(cluster, player);
+            cluster.servers.getNodes(Role.LOCK).forEach(node -> node.setDiskFull(true));
+            editFor(cluster, player, 25_000);
+            long initialTick = lastTick;
+
+            cluster.servers.getNodes().forEach(ClusterNode::losePower);
+            cluster.servers.getNodes(Role.LOCK).forEach(node -> node.setDiskFull(false));
+            cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
+
+            assertThat(readTick(cluster, player)).isGreaterThanOrEqualTo(initialTick);
+        }
+    }
+
+    /** The restarted worker sends its request as soon as it connects, and the others only at their next tick. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1300, 2600, 3900})
+    void newWorkerAtNewLockLeaderShiftsNoTick(int delayMillis) {
+        try (TestCluster cluster = startTickReader(3)) {
+            PlayerClient player = cluster.logIn(1);
+            cluster.runMillis(delayMillis);
+            long initialTick = readTick(cluster, player);
+
+            Duration elapsedTime = cluster.measureDuration(() -> {
+                cluster.findLeader(Role.LOCK).crashProcess();
+                cluster.getWorker(0).crashProcess();
+                cluster.getWorker(0).ensureRunning();
+                cluster.runMillis(5000);
+                readTick(cluster, player);
+            });
+
+            assertThat(lastTick - initialTick)
+                    .isCloseTo(elapsedTime.dividedBy(Machine.Schedule.TICK_DURATION), within(2L));
+        }
+    }
+
+    /** A paused worker keeps a clock that has missed the others' skips. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void savedTicksNeverDecreaseUnderRandomFaults(int seed) {
+        var random = new Random(seed);
+        try (TestCluster cluster = startTickReader(2)) {
+            PlayerClient player = cluster.logIn(1);
+            for (int round = 0; round < 6; round++) {
+                long initialTick = readTick(cluster, player);
+                List<ClusterNode> lockNodes = cluster.servers.getNodes(Role.LOCK);
+                if (random.nextInt(3) == 0) {
+                    lockNodes.forEach(node -> node.setDiskFull(true));
+                    editFor(cluster, player, random.nextInt(15_000));
+                    initialTick = lastTick;
+                }
+                int crashedIndex = random.nextInt(2);
+                ClusterNode otherWorker = cluster.getWorker(1 - crashedIndex);
+                otherWorker.pauseProcess();
+                cluster.getWorker(crashedIndex).crashProcess();
+                lockNodes.forEach(ClusterNode::losePower);
+                lockNodes.forEach(node -> node.setDiskFull(false));
+                lockNodes.forEach(ClusterNode::ensureRunning);
+                cluster.getWorker(crashedIndex).ensureRunning();
+                assertThat(readTick(cluster, player)).isGreaterThanOrEqualTo(initialTick);
+
+                cluster.runMillis(random.nextInt(5000));
+                initialTick = readTick(cluster, player);
+                cluster.getWorker(crashedIndex).crashProcess();
+                lockNodes.forEach(ClusterNode::losePower);
+                lockNodes.forEach(ClusterNode::ensureRunning);
+                otherWorker.ensureRunning();
+                assertThat(readTick(cluster, player)).isGreaterThanOrEqualTo(initialTick);
+                cluster.getWorker(crashedIndex).ensureRunning();
+            }
+        }
+    }
+
+    /** Keeps editing resources that a worker already holds, and stops at the first edit that is not saved in time. */
+    private void editFor(TestCluster cluster, PlayerClient player, int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 500) {
+            long savedTick = lastTick;
+            var result = cluster.startEdit(player, PluginAssembly.createAction(ACTION_ID, 0));
+            cluster.runMillis(500);
+            if (!result.isDone()) {
+                lastTick = savedTick;
+                return;
+            }
+        }
+    }
+
     private TestCluster startTickReader() {
+        return startTickReader(1);
+    }
+
+    private TestCluster startTickReader(int workerCount) {
         return PluginAssembly.startCluster(
-                SimulationSettings.DEFAULTS.withWorkerCount(1),
+                SimulationSettings.DEFAULTS.withWorkerCount(workerCount),
                 registry -> registry.addAction(
                         ACTION_ID,
                         PluginAssembly.createRule(
