@@ -456,7 +456,14 @@ class EntityTest {
             tick += segment.durationTicks();
             EntityPosition end = path.computePosition(tick);
             distance = Math.min(
-                    distance, Line2D.ptSegDist(start.x(), start.z(), end.x(), end.z(), position.x(), position.z()));
+                    distance,
+                    Line2D.ptSegDist(
+                            (double) start.x(),
+                            (double) start.z(),
+                            (double) end.x(),
+                            (double) end.z(),
+                            (double) position.x(),
+                            (double) position.z()));
         }
         return distance / EntityPosition.UNITS_PER_BLOCK;
     }
