@@ -52,6 +52,7 @@ final class EditFinder {
                 query.filter().withRectangle(null).withResources(List.of()),
                 UndoProgress.Phase.SEARCHING,
                 this::addDelta);
+        edits.values().removeIf(selection::keepsSessionEdit);
         edits.values().stream().filter(RecordedEdit::hasAllDeltas).forEach(RecordedEdit::separateEntities);
         edits.values().removeIf(edit -> edit.deltas().values().stream().noneMatch(this::hasRevertedMutation));
         scan.getCoverage().trimmedUntilMillis().ifPresent(history.onTrimming()::accept);

@@ -172,6 +172,20 @@ public record UndoSelection(
         return getPlayerIds().isEmpty() ? Optional.empty() : edit.findMachine();
     }
 
+    /**
+     * Returns whether {@code edit} is that of a login or logout rule, and this selection names no rule. Logins stay, and each
+     * logout rule relies on what the login rules have done.
+     */
+    boolean keepsSessionEdit(RecordedEdit edit) {
+        return query.filter().ruleIds().isEmpty()
+                && edit.getCause().isMachineStep()
+                && edit.deltas().values().stream()
+                        .flatMap(delta -> delta.mutations().stream())
+                        .anyMatch(mutation -> mutation instanceof Mutation.SetTravelOrigin
+                                || (mutation instanceof Mutation.SetCustomData set
+                                        && set.key().equals(PlayerRecord.SESSION_KEY)));
+    }
+
     boolean revertsMutation(Mutation mutation) {
         if (mutation instanceof Mutation.SetBlockData set) {
             return !set.key().startsWith(UndoKeys.PREFIX);

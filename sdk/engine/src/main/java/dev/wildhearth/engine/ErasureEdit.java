@@ -130,21 +130,21 @@ public final class ErasureEdit {
         isLoggingOut = false;
         runningRuleId = 0;
         var player = (PlayerRecord) workingSet.getResource(recordId, false);
-        var actor =
-                new Actor(recordId.getPlayerId(), player.getPosition().orElse(new BlockPosition(0, 0, 0)), List.of());
-        var transaction = new ActionContext(workingSet, actor, 0);
         if (!isPreview && player.getCustomValue(PlayerRecord.SESSION_KEY).length > 0) {
             isLoggingOut = true;
             for (Registration<SessionRule> logout : workingSet.rules.getLogoutRules()) {
                 if (!skippedRuleIds.contains(logout.ruleId())) {
                     runRule(workingSet, logout.ruleId(), () -> {
-                        logout.rule().apply(transaction);
+                        Actor actor = createActor(player);
+                        logout.rule().apply(new ActionContext(workingSet, actor, 0));
                         workingSet.interceptChanges(new EditOrigin(logout.ruleId(), actor, null, true));
+                        requireEntityQuota(workingSet);
                     });
                 }
             }
             isLoggingOut = false;
         }
+        var transaction = new ActionContext(workingSet, createActor(player), 0);
         workingSet
                 .rules
                 .getEraseRules()
@@ -162,6 +162,18 @@ public final class ErasureEdit {
             registerErasure(changes, counter, page);
             writeTombstone(changes, player);
         };
+    }
+
+    private Actor createActor(PlayerRecord player) {
+        return new Actor(
+                recordId.getPlayerId(), player.findStartPosition().orElse(new BlockPosition(0, 0, 0)), List.of());
+    }
+
+    /** The commit would check this too, but would refuse the erasure instead of skipping the rule. */
+    private static void requireEntityQuota(WorkingSet workingSet) {
+        WorkingSet.Savepoint savepoint = workingSet.createSavepoint();
+        new QuotaLedger(workingSet.quotas, workingSet, QuotaLedger.NO_PAYER).settleEntities(true);
+        workingSet.rollBackTo(savepoint);
     }
 
     private void runRule(WorkingSet workingSet, int ruleId, Runnable rule) {

@@ -53,6 +53,11 @@ public record ResourceChange(Resource resource, List<Mutation> mutations, List<M
         }
     }
 
+    /** Reverts the mutations in {@code resource}, and keeps their list. All of them must be reversible. */
+    void rollBack() {
+        inverses.reversed().forEach(resource::apply);
+    }
+
     /** Records the containers of a chunk that this edit has created. The edit cannot be rolled back afterwards. */
     public void recordInstallations(long playerId) {
         if (resource instanceof Chunk) {

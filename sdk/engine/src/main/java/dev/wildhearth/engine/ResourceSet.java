@@ -78,6 +78,13 @@ public final class ResourceSet implements ResourceDeclaration {
         maxSize = newMaxSize;
     }
 
+    void addAll(ResourceSet other) {
+        for (int index = 0; index < other.size; index++) {
+            addResource(other.getResourceId(index), other.needsBlocks[index]);
+        }
+        needsCustomData |= other.needsCustomData;
+    }
+
     void addCustomData() {
         needsCustomData = true;
     }

@@ -15,7 +15,6 @@ import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
-import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Mutation.SetBlock;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetMachine;
@@ -119,8 +118,7 @@ abstract class RuleContext implements Transaction {
     public void teleportPlayer(long playerId, BlockPosition destination) {
         requireInsideWorld(destination);
         Resource player = getPlayer(playerId);
-        var teleport = new Teleport(player.getVersion() + 1, destination);
-        workingSet.applyMutation(player, new Mutation.SetCustomData(Teleport.DATA_KEY, teleport.encodeValue()));
+        workingSet.applyMutation(player, Teleport.createMutation(player, destination));
     }
 
     @Override

@@ -147,10 +147,22 @@ public final class TestWorld {
     }
 
     private SessionEdit runSessionEdit(Actor actor, Consumer<SessionEdit> ruleSelector) {
-        var edit = new SessionEdit(engine, actor);
+        var edit = new SessionEdit(engine, actor, getTeleportNumber(actor.playerId()));
         ruleSelector.accept(edit);
-        requireSaved(executeEdit(edit::getEdit));
+        if (!edit.isEmpty()) {
+            requireSaved(toOutcome(edit.runRules(ruleEdit -> executeWhenReady(() -> ruleEdit))));
+            edit.listResults().forEach(result -> advanceVersions(result.applyChanges()));
+            messages.addAll(edit.collectOutput().messages());
+        }
         return edit;
+    }
+
+    /** The test states where its actor is, so an earlier teleport counts as completed. */
+    private long getTeleportNumber(long playerId) {
+        Teleport teleport = resources.get(ResourceId.ofPlayer(playerId)) instanceof PlayerRecord player
+                ? player.findPendingTeleport()
+                : null;
+        return teleport == null ? 0 : teleport.number();
     }
 
     /** Makes a player online at {@code position}, for entities and rules. Running an action does so too. */
@@ -365,20 +377,29 @@ public final class TestWorld {
     }
 
     private ExecutionResult runEdit(Supplier<PreparedEdit> preparation, Consumer<List<ResourceChange>> beforeCommit) {
-        ExecutionResult result = engine.executeEdit(preparation.get(), environment);
-        while (result instanceof ExecutionResult.Deferred) {
-            LockSupport.parkNanos(Machine.Schedule.TICK_DURATION.toNanos());
-            result = engine.executeEdit(preparation.get(), environment);
-        }
+        ExecutionResult result = executeWhenReady(preparation);
         if (result instanceof ExecutionResult.Applied applied) {
             beforeCommit.accept(applied.changes());
             messages.addAll(applied.output().messages());
             if (applied.output().reply().length > 0) {
                 lastReply = applied.output().reply();
             }
-            applied.changes().forEach(change -> change.resource().advanceVersion(change.mutations()));
+            advanceVersions(applied.changes());
         }
         return result;
+    }
+
+    private ExecutionResult executeWhenReady(Supplier<PreparedEdit> preparation) {
+        ExecutionResult result = engine.executeEdit(preparation.get(), environment);
+        while (result instanceof ExecutionResult.Deferred) {
+            LockSupport.parkNanos(Machine.Schedule.TICK_DURATION.toNanos());
+            result = engine.executeEdit(preparation.get(), environment);
+        }
+        return result;
+    }
+
+    private static void advanceVersions(List<ResourceChange> changes) {
+        changes.forEach(change -> change.resource().advanceVersion(change.mutations()));
     }
 
     private static Outcome toOutcome(ExecutionResult result) {

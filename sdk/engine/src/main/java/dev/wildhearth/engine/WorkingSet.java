@@ -30,7 +30,7 @@ final class WorkingSet {
     private static final int MAX_DELTA_BYTES = 4 << 20;
 
     /** Limit on mutations and their old values. An edit joins up to 1 MiB of others in a batch of at most 15 MiB. */
-    private static final int MAX_ENCODED_BYTES = 13 << 20;
+    static final int MAX_ENCODED_BYTES = 13 << 20;
     /** Upper bound on the encoding of a mutation, not counting its variable-length fields. */
     private static final int MAX_FIXED_MUTATION_BYTES = 32;
 
@@ -67,7 +67,7 @@ final class WorkingSet {
     /** The length of the undo log when the rule of {@link #updatedPosition} returned. */
     int blockRuleMutationCount;
 
-    /** The length of the undo log that interceptors have seen. A login has several rules. */
+    /** The length of the undo log that interceptors have seen. An erasure has several rules. */
     int interceptedCount;
 
     /** Whether the run's changes schedule the rules of their blocks and of the neighbors. */

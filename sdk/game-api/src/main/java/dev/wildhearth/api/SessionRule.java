@@ -4,7 +4,8 @@ package dev.wildhearth.api;
 @FunctionalInterface
 public interface SessionRule {
     /**
-     * Logins and logouts of a player alternate, and each takes effect once. The sequence number is 0, and at a logout the
+     * Logins and logouts of a player alternate, and each takes effect once. A move between gateways is neither.
+     * The sequence number is 0, and at a logout the
      * actor has no permissions. An exception discards only this rule's changes, and refuses no login.
      */
     void apply(ActionTransaction transaction);

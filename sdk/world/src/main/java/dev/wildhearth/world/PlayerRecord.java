@@ -99,6 +99,13 @@ public final class PlayerRecord extends Resource {
         return hasTeleport ? Teleport.decodeValue(getCustomValue(Teleport.DATA_KEY)) : null;
     }
 
+    /** Returns where the player would start after a login, unless no position is known. */
+    public Optional<BlockPosition> findStartPosition() {
+        return Optional.ofNullable(findPendingTeleport())
+                .map(Teleport::destination)
+                .or(this::getPosition);
+    }
+
     public long getLastSequenceNumber() {
         return lastSequenceNumber;
     }

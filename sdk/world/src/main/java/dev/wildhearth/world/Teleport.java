@@ -17,7 +17,12 @@ public record Teleport(long number, BlockPosition destination) {
 
     private static final Codec<Teleport> CODEC = Codecs.derive(Teleport.class);
 
-    static Teleport decodeValue(byte[] value) {
+    /** Returns the mutation with which the next edit of {@code player} teleports the player to {@code destination}. */
+    public static Mutation.SetCustomData createMutation(Resource player, BlockPosition destination) {
+        return new Mutation.SetCustomData(DATA_KEY, new Teleport(player.getVersion() + 1, destination).encodeValue());
+    }
+
+    public static Teleport decodeValue(byte[] value) {
         return CODEC.decode(value);
     }
 

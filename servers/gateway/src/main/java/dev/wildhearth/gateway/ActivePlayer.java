@@ -289,8 +289,8 @@ final class ActivePlayer implements DeferredFrames.Handler {
         }
     }
 
-    /** Ends the views, and saves the position after the admitted edits. Then runs {@code onLoggedOut}. */
-    void logOut(Runnable onLoggedOut) {
+    /** Ends the views and the periodic saves. */
+    void close() {
         deferredFrames.close();
         if (viewer != null) {
             viewer.close();
@@ -301,7 +301,17 @@ final class ActivePlayer implements DeferredFrames.Handler {
         services.router().getContent().removeListener(contentListener);
         services.presence().removePlayer(presence);
         services.messages().removeRecipient(recipient);
-        positionSaver.savePosition(services.clusterVersion().getAsInt() >= EntityState.CLUSTER_VERSION, onLoggedOut);
+        positionSaver.close();
+    }
+
+    /** Returns the last save of the position, which also ends the session. */
+    PlayerUpdate prepareLogout() {
+        return positionSaver.prepareSave(services.clusterVersion().getAsInt() >= EntityState.CLUSTER_VERSION, false);
+    }
+
+    /** Returns a save after which the client's next login continues the session, if the cluster version has that. */
+    Optional<PlayerUpdate> prepareMove() {
+        return services.keepsSessions() ? Optional.of(positionSaver.prepareSave(false, true)) : Optional.empty();
     }
 
     private boolean trySendMessage(GameMessage message) {

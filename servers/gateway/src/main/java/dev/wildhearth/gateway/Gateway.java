@@ -101,6 +101,7 @@ public final class Gateway implements Server {
                 settings,
                 world,
                 context::getClusterVersion,
+                context.random(),
                 new Authenticator(loop, world, tokenVerifier),
                 players,
                 logins,
@@ -109,6 +110,7 @@ public final class Gateway implements Server {
                 directory,
                 new PlayerMover(context, placement, directory, settings.shedLoad()),
                 router,
+                new PendingLogouts(loop, router, this::completeStopIfIdle),
                 load,
                 new DegradationMonitor(loop, context.metrics(), load, logins::getWaitingCount),
                 views,
@@ -191,6 +193,7 @@ public final class Gateway implements Server {
     public void stop(Runnable onStopped) {
         isStopping = true;
         stopCallbacks.add(onStopped);
+        services.logouts().stop();
         services.directory().refreshAddresses();
         long batchSize = Math.ceilDiv(sessions.size(), MAX_DRAIN_DURATION.dividedBy(DRAIN_INTERVAL));
         Batches.scheduleBatches(
@@ -231,7 +234,7 @@ public final class Gateway implements Server {
     }
 
     private void completeStopIfIdle() {
-        if (sessions.isEmpty()) {
+        if (sessions.isEmpty() && services.logouts().isEmpty()) {
             stopCallbacks.forEach(services.loop()::execute);
             stopCallbacks.clear();
         }

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.gateway.admission.AdmissionLimit;
 import dev.wildhearth.gateway.admission.LoginQueue;
 import dev.wildhearth.gateway.admission.RetrySchedule;
@@ -16,6 +17,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
 import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What all connections of one gateway share. */
@@ -24,6 +26,7 @@ record GatewayServices(
         GatewaySettings settings,
         WorldSettings world,
         IntSupplier clusterVersion,
+        RandomGenerator random,
         Authenticator authenticator,
         PlayerRegistry players,
         LoginQueue logins,
@@ -32,6 +35,7 @@ record GatewayServices(
         GatewayDirectory directory,
         PlayerMover mover,
         RequestRouter router,
+        PendingLogouts logouts,
         LoadMonitor load,
         DegradationMonitor degradation,
         ViewService views,
@@ -42,6 +46,10 @@ record GatewayServices(
         FlushScheduler flushScheduler,
         FrameBuilder frameBuilder,
         GatewayMetrics metrics) {
+    boolean keepsSessions() {
+        return clusterVersion.getAsInt() >= PlayerRequest.SESSION_CLUSTER_VERSION;
+    }
+
     /** Returns the nearest position inside the world. A coordinate from 2^31 is a negative number that has wrapped. */
     BlockPosition clampPosition(Position position) {
         int maxCoordinate = world.sideChunks() * BlockPosition.CHUNK_SIDE - 1;

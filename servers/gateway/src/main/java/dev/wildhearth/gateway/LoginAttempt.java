@@ -78,6 +78,15 @@ final class LoginAttempt {
     /** Teleport numbers can recur in another history, where this connection would ignore them. */
     private boolean hasSeenTeleport;
 
+    /** Both have their defaults before {@link PlayerRequest#SESSION_CLUSTER_VERSION}. */
+    private long connectionId;
+
+    private boolean isMove;
+
+    /** The transmissions of a login, less those that a worker has refused. */
+    private int possibleCommitCount;
+
+    private @Nullable LoginRequest lastRequest;
     private boolean isRequested;
     private boolean isComplete;
     private boolean isRegistered;
@@ -99,8 +108,12 @@ final class LoginAttempt {
         cursor = authentication.cursor();
     }
 
-    /** {@link #close} must follow, also if this throws. */
-    void start() throws RefusalException {
+    /** {@link #close} must follow, also if this throws. A login that {@code followsStandby} is a move between gateways. */
+    void start(boolean followsStandby) throws RefusalException {
+        if (services.keepsSessions()) {
+            connectionId = services.random().nextLong() | 1;
+            isMove = followsStandby;
+        }
         PlayerLimits playerLimits = services.players().addConnection(identity.playerId(), this);
         isRegistered = true;
         if (!identity.permissions().contains(Actor.ADMIN_PERMISSION)) {
@@ -158,6 +171,20 @@ final class LoginAttempt {
     @Nullable
     PlayerLimits findLimits() {
         return limits;
+    }
+
+    /** Returns the logout of a connection that closes before its welcome, if its login may have committed or still may. */
+    Optional<PlayerUpdate> prepareAbort() {
+        if (connectionId == 0 || possibleCommitCount == 0) {
+            return Optional.empty();
+        }
+        long playerId = identity.playerId();
+        long abortedId = connectionId;
+        long expectedEpoch = requireNonNull(lastRequest).expectedEpoch;
+        return Optional.of(new PlayerUpdate(
+                playerId,
+                lastRequest.start.getChunkId(),
+                requestId -> new PlayerRequest.AbortLogin(requestId, playerId, expectedEpoch, abortedId)));
     }
 
     /** Ends the subscription to the player record, and any login in progress. */
@@ -317,6 +344,8 @@ final class LoginAttempt {
 
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
+            lastRequest = this;
+            possibleCommitCount++;
             return new PlayerRequest.Login(
                     requestId,
                     identity.playerId(),
@@ -325,11 +354,16 @@ final class LoginAttempt {
                     hello.getResume(),
                     travelOrigin,
                     needsSpawn,
-                    identity.permissions());
+                    identity.permissions(),
+                    connectionId,
+                    isMove);
         }
 
         @Override
         protected void onFinalReply(PlayerReply reply) {
+            if (!(reply instanceof PlayerReply.LoggedIn)) {
+                possibleCommitCount--;
+            }
             switch (reply) {
                 case PlayerReply.LoggedIn success -> {
                     loggedIn = success;

@@ -2,14 +2,17 @@ package dev.wildhearth.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.config.Durations;
+import dev.wildhearth.world.Ban;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.Session {
     /** Timeouts are counted in checks, so that a pause of this process does not count against clients. */
     static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
-
-    private static final int LOGOUT_TIMEOUT_MILLIS = 3000;
 
     /** After this much silence, the transport is asked for a keepalive. SDKs send one sooner by themselves. */
     private static final int KEEPALIVE_REQUEST_MILLIS = 5000;
@@ -50,6 +51,11 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
     private @Nullable ActivePlayer player;
     private @Nullable TokenRenewal tokenRenewal;
     private @Nullable ConnectedPlayer movablePlayer;
+
+    /** Present from the close until the session is finished, unless a worker has made it unnecessary. */
+    private @Nullable PlayerUpdate logout;
+
+    private boolean isMoving;
     private boolean expectsHello = true;
     private boolean isClosed;
 
@@ -95,6 +101,11 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
 
     @Override
     public void onClose() {
+        closeSession(movablePlayer != null && movablePlayer.isRedirected());
+    }
+
+    /** With {@code isMove}, this gateway has sent the client to another one. */
+    private void closeSession(boolean isMove) {
         if (isClosed) {
             return;
         }
@@ -107,6 +118,9 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         if (admission != null) {
             admission.close();
         }
+        if (login != null && player == null) {
+            login.prepareAbort().ifPresent(services.logouts()::addAbortedLogin);
+        }
         cancelLogin();
         if (movablePlayer != null) {
             services.mover().removePlayer(movablePlayer);
@@ -114,8 +128,24 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         if (player == null) {
             finishSession();
         } else {
-            player.logOut(this::finishSession);
+            logOut(player, isMove);
         }
+    }
+
+    /** Saves the position after the admitted edits. After a move, the logout waits, so that the next login supersedes it. */
+    private void logOut(ActivePlayer activePlayer, boolean isMove) {
+        activePlayer.close();
+        logout = activePlayer.prepareLogout();
+        Optional<PlayerUpdate> move = isMove ? activePlayer.prepareMove() : Optional.empty();
+        isMoving = move.isPresent();
+        requests.addRequest(move.orElse(logout).createPendingRequest(reply -> {
+            if (!isMoving
+                    || (reply instanceof PlayerReply.Superseded superseded
+                            && superseded.currentClientId() != Ban.NO_CLIENT_ID)) {
+                logout = null;
+            }
+            finishSession();
+        }));
     }
 
     /** Returns whether the login has completed and the connection is open. */
@@ -138,7 +168,7 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
             announcer.sendIfChanged();
             sender.sendDisconnect(message);
             connection.close();
-            onClose();
+            closeSession(message.getIsPaced());
         }
     }
 
@@ -147,7 +177,7 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         firstFrame = authentication.firstFrame();
         login = new LoginAttempt(services, authentication, admission, requests, this::activatePlayer, this::disconnect);
         try {
-            login.start();
+            login.start(standby != null);
         } catch (RefusalException refusal) {
             disconnect(refusal);
         }
@@ -194,7 +224,7 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         }
         stalledOutputMillis =
                 isClosed || sender.checkOutputProgress() ? 0 : stalledOutputMillis + CHECK_PERIOD.toMillis();
-        if (isClosed && elapsedMillis >= LOGOUT_TIMEOUT_MILLIS) {
+        if (isClosed && elapsedMillis >= PendingLogouts.CLOSE_TIMEOUT.toMillis()) {
             finishSession();
         } else if (admission != null && admission.isPositionReported() && stalledOutputMillis == 0) {
             elapsedMillis = 0;
@@ -305,7 +335,11 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
         player = activePlayer;
         tokenRenewal = new TokenRenewal(services, requireNonNull(login).getIdentity(), sender, this::disconnect);
         movablePlayer = new ConnectedPlayer(
-                result.movement(), services.directory().isRedirectable(result.hello()), sender, this::disconnect);
+                services.loop(),
+                result.movement(),
+                services.directory().isRedirectable(result.hello()),
+                sender,
+                this::disconnect);
         services.mover().addPlayer(movablePlayer);
         if (standby != null) {
             services.loop().schedule(Standby.RETENTION, this::closeStandby);
@@ -325,6 +359,12 @@ final class PlayerSession implements ConnectionHandler<byte[]>, LoginAdmission.S
 
     private void finishSession() {
         requests.close();
+        if (logout != null && isMoving) {
+            services.logouts().addMove(logout);
+        } else if (logout != null) {
+            services.logouts().addOverdueLogout(logout);
+        }
+        logout = null;
         onFinished.accept(this);
     }
 }

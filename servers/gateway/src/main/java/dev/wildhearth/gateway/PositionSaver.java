@@ -1,13 +1,10 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
-import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
-import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -38,6 +35,7 @@ final class PositionSaver {
     private long lastSaveNanos;
     private boolean isSavePending;
     private boolean isSaveScheduled;
+    private boolean isClosed;
 
     /** The login has not saved the position to which its hello moved the player. */
     PositionSaver(EventLoop loop, Movement movement, RequestQueue requests, long epoch) {
@@ -73,6 +71,9 @@ final class PositionSaver {
     }
 
     void saveIfDistant() {
+        if (isClosed) {
+            return;
+        }
         long squaredDistance =
                 savedPosition.computeSquaredDistance(movement.getActor().position());
         // With the movement check, a resuming client replays its path from the saved position. It keeps only the recent
@@ -110,28 +111,29 @@ final class PositionSaver {
 
     /** Saves the position after the admitted edits. */
     void savePosition(Runnable onAnswered) {
-        savePosition(false, onAnswered);
-    }
-
-    /** With {@code isLogout}, which needs cluster version 2, the worker also runs the logout rules. */
-    void savePosition(boolean isLogout, Runnable onAnswered) {
-        long playerId = movement.getActor().playerId();
-        SetTravelOrigin origin = movement.createTravelOrigin();
-        long teleportNumber = movement.getCompletedTeleportNumber();
-        savedPosition = origin.position();
+        PlayerUpdate save = prepareSave(false, false);
+        savedPosition = movement.getActor().position();
         lastSaveNanos = loop.getMonotonicNanos();
         savedPathBlocks = movement.getCheckedPathBlocks();
         isSavedPositionOld = false;
-        requests.addRequest(new PendingRequest(savedPosition.getChunkId()) {
-            @Override
-            protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
-                return new PlayerRequest.SavePosition(requestId, playerId, epoch, origin, teleportNumber, isLogout);
-            }
+        requests.addRequest(save.createPendingRequest(_ -> onAnswered.run()));
+    }
 
-            @Override
-            protected void onFinalReply(PlayerReply reply) {
-                onAnswered.run();
-            }
-        });
+    /** See {@link PlayerRequest.SavePosition}, also for the cluster versions that the parameters need. */
+    PlayerUpdate prepareSave(boolean isLogout, boolean isMove) {
+        long playerId = movement.getActor().playerId();
+        SetTravelOrigin origin = movement.createTravelOrigin();
+        long teleportNumber = movement.getCompletedTeleportNumber();
+        long saveEpoch = epoch;
+        return new PlayerUpdate(
+                playerId,
+                origin.position().getChunkId(),
+                requestId -> new PlayerRequest.SavePosition(
+                        requestId, playerId, saveEpoch, origin, teleportNumber, isLogout, isMove));
+    }
+
+    /** Ends the periodic saves, because the connection's last one follows. */
+    void close() {
+        isClosed = true;
     }
 }

@@ -31,7 +31,7 @@ final class Standby {
 
     /** Runs {@code onReady} later. {@link #close} must follow, also if this throws. */
     void start(Runnable onReady) throws RefusalException {
-        registration.start();
+        registration.start(false);
         Hello hello = authentication.firstFrame().frame().getHello();
         PlayerIdentity identity = authentication.identity();
         var actor = new Actor(identity.playerId(), services.clampPosition(hello.getPosition()), identity.permissions());

@@ -14,6 +14,9 @@ import java.util.Optional;
 
 /** A request on one player's record. Any of them may be resent, to any worker. */
 public sealed interface PlayerRequest {
+    /** From this cluster version on, a session survives a move between gateways, and an abandoned login is logged out. */
+    int SESSION_CLUSTER_VERSION = 3;
+
     /** Chosen by the gateway for each transmission, and repeated in the reply. */
     long requestId();
 
@@ -26,6 +29,8 @@ public sealed interface PlayerRequest {
      * @param isResume whether the login requires that {@code clientId} made the previous one
      * @param needsSpawn whether a player without a saved position gets a free position near {@code travelOrigin}
      * @param permissions for the spawn rule
+     * @param connectionId random and equal in all logins of one connection, or 0
+     * @param isMove whether the client has left its previous connection for this one, so that its session continues
      */
     @Tag(1)
     record Login(
@@ -36,14 +41,17 @@ public sealed interface PlayerRequest {
             boolean isResume,
             SetTravelOrigin travelOrigin,
             boolean needsSpawn,
-            List<String> permissions)
+            List<String> permissions,
+            @Since(SESSION_CLUSTER_VERSION) long connectionId,
+            @Since(SESSION_CLUSTER_VERSION) boolean isMove)
             implements PlayerRequest {}
 
     /**
      * Saves {@code travelOrigin} and its position as the player's, if {@code epoch} is current.
      *
      * @param teleportNumber the last teleport that the client has completed, or 0
-     * @param isLogout whether the connection has closed
+     * @param isLogout whether the session has ended. After a ban or kick, the logout rules run without the save.
+     * @param isMove whether the connection has closed because the gateway has sent the client to another one
      */
     @Tag(2)
     record SavePosition(
@@ -52,8 +60,17 @@ public sealed interface PlayerRequest {
             long epoch,
             SetTravelOrigin travelOrigin,
             long teleportNumber,
-            @Since(EntityState.CLUSTER_VERSION) boolean isLogout)
+            @Since(EntityState.CLUSTER_VERSION) boolean isLogout,
+            @Since(SESSION_CLUSTER_VERSION) boolean isMove)
             implements PlayerRequest {}
+
+    /**
+     * A connection has closed before its welcome. If the last login is its own, the logout rules run. If the epoch still
+     * is the {@code expectedEpoch} of its login, that login can no longer commit.
+     */
+    @Tag(5)
+    @Since(SESSION_CLUSTER_VERSION)
+    record AbortLogin(long requestId, long playerId, long expectedEpoch, long connectionId) implements PlayerRequest {}
 
     /**
      * Runs a game rule exactly once.

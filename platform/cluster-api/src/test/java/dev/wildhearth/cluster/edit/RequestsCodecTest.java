@@ -25,7 +25,8 @@ class RequestsCodecTest {
                 createEdit(ACTOR, 1, 2),
                 createEdit(ACTOR, 2, 3),
                 createEdit(new Actor(1, ACTOR.position(), List.of()), 2, 4),
-                new PlayerRequest.SavePosition(5, 1, 2, new Mutation.SetTravelOrigin(ACTOR.position(), 9), 3, true),
+                new PlayerRequest.SavePosition(
+                        5, 1, 2, new Mutation.SetTravelOrigin(ACTOR.position(), 9), 3, true, false),
                 createEdit(ACTOR, 2, 6)));
 
         EditProtocol.Requests decoded = codec.decode(codec.encode(message));

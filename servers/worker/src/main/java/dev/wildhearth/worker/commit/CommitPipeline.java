@@ -92,6 +92,11 @@ public final class CommitPipeline {
         return openBatch.getBatch().edits.size() + 1;
     }
 
+    /** Adds an edit that commits together with the next one, which the caller must pass to {@link #addEdit} at once. */
+    public void addPrecedingEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
+        openBatch.addEdit(edit, changes, cause);
+    }
+
     /** Adds an edit that has just run. */
     public void addEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
         openBatch.addEdit(edit, changes, cause);

@@ -24,13 +24,13 @@ import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A login, or the saving of a position, which may be a logout. */
+/** A login, its cancellation, or the saving of a position, which may be a logout. */
 final class ConnectionTask extends PlayerTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionTask.class);
 
@@ -40,7 +40,7 @@ final class ConnectionTask extends PlayerTask {
     /** Bounds the search for a spawn position, if whole chunks have been filled. */
     private static final int MAX_SPAWN_CHUNK_COUNT = 16;
 
-    private record PlayerState(boolean hasLoggedIn, boolean hasSession) {}
+    private record RuleSelection(boolean spawns, boolean logsOut, boolean logsIn, BlockPosition position) {}
 
     private final Engine engine;
     private final RuleRunner rules;
@@ -58,8 +58,8 @@ final class ConnectionTask extends PlayerTask {
     /** Null if no rule is to run. */
     private @Nullable SessionEdit sessionEdit;
 
-    /** The state for which the rules were selected. Another worker may change it while they wait for resources. */
-    private @Nullable PlayerState preparedState;
+    /** What {@link #sessionEdit} was created for. Another worker may change the record while the rules wait for resources. */
+    private @Nullable RuleSelection preparedSelection;
 
     ConnectionTask(Context context, RuleRunner rules, PlayerRequest request, GatewayConnection gateway) {
         super(context, request, gateway);
@@ -88,10 +88,11 @@ final class ConnectionTask extends PlayerTask {
 
     @Override
     protected boolean tryExecute() {
-        if (request instanceof PlayerRequest.Login login) {
-            return tryExecuteLogin(login, getPlayerRecord());
-        }
-        return trySavePosition((PlayerRequest.SavePosition) request, getPlayerRecord());
+        return switch (request) {
+            case PlayerRequest.Login login -> tryExecuteLogin(login, getPlayerRecord());
+            case PlayerRequest.AbortLogin abort -> tryAbortLogin(abort, getPlayerRecord());
+            default -> trySavePosition((PlayerRequest.SavePosition) request, getPlayerRecord());
+        };
     }
 
     /** The search skips an unavailable chunk. A rule runs only once, so the gateway retries that request. */
@@ -126,7 +127,7 @@ final class ConnectionTask extends PlayerTask {
         Optional<Ban> ban = findApplicableBan(login, player);
         if (ban.isPresent()) {
             commitRead(_ -> new PlayerReply.Banned(login.requestId(), ban.get()));
-        } else if (isSuperseded(login, player)) {
+        } else if (isSuperseded(login, player) || AbortedLogins.containsConnection(player, login.connectionId())) {
             commitSuperseded();
         } else if (login.expectedEpoch() != epoch) {
             commitRead(_ -> new PlayerReply.EpochMismatch(login.requestId(), epoch));
@@ -157,45 +158,50 @@ final class ConnectionTask extends PlayerTask {
         BlockPosition position = foundPosition != null
                 ? foundPosition
                 : player.getPosition().orElse(login.travelOrigin().position());
-        var state = new PlayerState(player.hasLoggedIn(), hasSession(player));
-        if (!state.equals(preparedState)) {
-            var edit = new SessionEdit(engine, new Actor(login.playerId(), position, login.permissions()));
-            if (!state.hasLoggedIn()) {
+        Optional<SessionMarker> session = SessionMarker.readFrom(player);
+        boolean startsSession = runsSessionRules()
+                && session.filter(marker -> continuesSession(login, marker)).isEmpty();
+        var selection =
+                new RuleSelection(!player.hasLoggedIn(), startsSession && session.isPresent(), startsSession, position);
+        return tryRunRules(selection, login.permissions(), 0, () -> commitLogin(login, player, foundPosition));
+    }
+
+    /** A connection logs in again if the reply to its first login was lost. Only the last client's resume gets here. */
+    private static boolean continuesSession(PlayerRequest.Login login, SessionMarker marker) {
+        return marker.hasConnection(login.connectionId())
+                || (login.isResume() && (login.isMove() || marker.isMoving()));
+    }
+
+    /** Calls {@code committer} once the selected rules, if any, are applied. Returns false if the resources have changed. */
+    private boolean tryRunRules(
+            RuleSelection selection, List<String> permissions, long completedTeleportNumber, Runnable committer) {
+        if (!selection.equals(preparedSelection)) {
+            preparedSelection = selection;
+            var edit = new SessionEdit(
+                    engine, new Actor(getPlayerId(), selection.position(), permissions), completedTeleportNumber);
+            if (selection.spawns()) {
                 edit.addSpawnRule();
             }
-            if (runsSessionRules()) {
-                if (state.hasSession()) {
-                    edit.addLogoutRules();
-                }
+            if (selection.logsOut()) {
+                edit.addLogoutRules();
+            }
+            if (selection.logsIn()) {
                 edit.addLoginRules();
             }
-            if (trySelectRules(edit, state)) {
+            if (trySelectRules(edit)) {
                 return false;
             }
         }
-        return tryRunRules(position, changes -> commitLogin(login, player, changes, foundPosition));
-    }
-
-    /** Returns whether {@code edit} has a rule, in which case the resources have changed. */
-    private boolean trySelectRules(SessionEdit edit, PlayerState state) {
-        preparedState = state;
-        sessionEdit = edit.isEmpty() ? null : edit;
-        if (sessionEdit != null) {
-            resources = edit.getEdit().getResources();
-        }
-        return sessionEdit != null;
-    }
-
-    /** Passes the changes of the rules, if any, to {@code committer}. Returns false if the resources have changed. */
-    private boolean tryRunRules(BlockPosition position, Consumer<List<ResourceChange>> committer) {
         if (sessionEdit == null) {
-            committer.accept(new ArrayList<>(1));
+            committer.run();
             return true;
         }
-        switch (rules.executeEdit(sessionEdit.getEdit(), position.getChunkId())) {
-            case ExecutionResult.Applied applied -> {
-                output = applied.output();
-                committer.accept(applied.changes());
+        switch (sessionEdit.runRules(edit -> rules.hasUniqueItemIds()
+                ? rules.executeEdit(edit, selection.position().getChunkId())
+                : new ExecutionResult.Deferred())) {
+            case ExecutionResult.Applied _ -> {
+                output = sessionEdit.collectOutput();
+                committer.run();
             }
             case ExecutionResult.Deferred() -> onAborted();
             case ExecutionResult.Rejected rejected -> {
@@ -209,6 +215,15 @@ final class ConnectionTask extends PlayerTask {
         return true;
     }
 
+    /** Returns whether {@code edit} has a rule, in which case the resources have changed. */
+    private boolean trySelectRules(SessionEdit edit) {
+        sessionEdit = edit.isEmpty() ? null : edit;
+        if (sessionEdit != null) {
+            resources = edit.getResources();
+        }
+        return sessionEdit != null;
+    }
+
     private void skipFailedRule(SessionEdit edit, String reason) {
         LOGGER.warn(
                 "a spawn, login or logout rule has failed, and is skipped: playerId={} ruleId={} reason={}",
@@ -216,58 +231,75 @@ final class ConnectionTask extends PlayerTask {
                 edit.removeFailedRule(),
                 reason);
         selectSpawnOrigin(null);
-        var _ = trySelectRules(edit, requireNonNull(preparedState));
+        var _ = trySelectRules(edit);
     }
 
     /** {@code foundPosition} is the result of the search, for a player who has no position. */
-    private void commitLogin(
-            PlayerRequest.Login login,
-            PlayerRecord player,
-            List<ResourceChange> changes,
-            @Nullable BlockPosition foundPosition) {
+    private void commitLogin(PlayerRequest.Login login, PlayerRecord player, @Nullable BlockPosition foundPosition) {
         long epoch = player.getEpoch() + 1;
         long lastSequenceNumber = player.getLastSequenceNumber();
-        ResourceChange.applyMutation(changes, player, new Mutation.SetConnection(epoch, login.clientId()));
+        var mutations = new ArrayList<Mutation>(List.of(new Mutation.SetConnection(epoch, login.clientId())));
         Mutation.SetTravelOrigin travelOrigin = login.travelOrigin();
         BlockPosition spawnPosition = sessionEdit == null
                 ? foundPosition
                 : sessionEdit.findSpawnPosition().orElse(foundPosition);
         if (spawnPosition != null) {
-            ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(spawnPosition));
+            mutations.add(new Mutation.SetPosition(spawnPosition));
             travelOrigin = new Mutation.SetTravelOrigin(spawnPosition, travelOrigin.unixMillis());
         }
-        ResourceChange.applyMutation(changes, player, travelOrigin);
-        setSession(changes, player, runsSessionRules());
+        mutations.add(travelOrigin);
+        AbortedLogins.createRemoval(player).ifPresent(mutations::add);
+        if (runsSessionRules() || SessionMarker.readFrom(player).isPresent()) {
+            mutations.add(new SessionMarker(login.connectionId(), false).toMutation());
+        }
         commitWithRules(
-                changes,
+                player,
+                () -> mutations,
                 commit -> new PlayerReply.LoggedIn(login.requestId(), epoch, lastSequenceNumber, commit.position()));
     }
 
-    /** A logout and a login can share a batch, and an undo must tell the changes of their rules apart. */
-    private void commitWithRules(List<ResourceChange> changes, Function<Commit, PlayerReply> replyFactory) {
-        if (sessionEdit != null && sessionEdit.hasSessionRule()) {
-            commitAsStep(changes, sessionEdit.getRuleId(), replyFactory);
+    /**
+     * Commits one edit for each rule. The last one also has the result of {@code recordMutations}, which is called after
+     * the rules' changes. An undo recognizes a login or logout rule's edit by the session marker or the travel origin.
+     */
+    private void commitWithRules(
+            PlayerRecord player, Supplier<List<Mutation>> recordMutations, Function<Commit, PlayerReply> replyFactory) {
+        List<SessionEdit.RuleResult> results = sessionEdit == null ? List.of() : sessionEdit.listResults();
+        for (SessionEdit.RuleResult result : results.subList(0, Math.max(0, results.size() - 1))) {
+            List<ResourceChange> changes = result.applyChanges();
+            if (!result.isSpawn()) {
+                ResourceChange.applyMutation(
+                        changes,
+                        player,
+                        SessionMarker.readFrom(player)
+                                .map(SessionMarker::toMutation)
+                                .orElse(SessionMarker.REMOVAL));
+            }
+            addPrecedingStep(changes, result.ruleId());
+        }
+        SessionEdit.RuleResult last = results.isEmpty() ? null : results.getLast();
+        List<ResourceChange> changes = last == null ? new ArrayList<>(1) : last.applyChanges();
+        recordMutations.get().forEach(mutation -> ResourceChange.applyMutation(changes, player, mutation));
+        if (last == null || last.isSpawn()) {
+            commitChanges(changes, 0, last == null ? 0 : last.ruleId(), replyFactory);
         } else {
-            commitChanges(changes, 0, sessionEdit == null ? 0 : sessionEdit.getRuleId(), replyFactory);
+            // A logout and a login can share a batch, and an undo must tell the changes of their rules apart.
+            commitAsStep(changes, last.ruleId(), replyFactory);
         }
     }
 
-    /** Before that version, gateways report no logout. */
+    /**
+     * Before that version, gateways report no logout. While the plug-ins have no session rule, an open session stays open,
+     * so that its logout rules still run after a rollback.
+     */
     private boolean runsSessionRules() {
         return engine.getRules().hasSessionRules() && rules.getClusterVersion() >= EntityState.CLUSTER_VERSION;
     }
 
-    private static boolean hasSession(PlayerRecord player) {
-        return player.getCustomValue(PlayerRecord.SESSION_KEY).length > 0;
-    }
-
-    private static void setSession(List<ResourceChange> changes, PlayerRecord player, boolean hasSession) {
-        if (hasSession != hasSession(player)) {
-            ResourceChange.applyMutation(
-                    changes,
-                    player,
-                    new Mutation.SetCustomData(PlayerRecord.SESSION_KEY, new byte[hasSession ? 1 : 0]));
-        }
+    /** A marker shows that the cluster has the version for session rules. */
+    private boolean isLogoutDue(PlayerRecord player) {
+        return engine.getRules().hasSessionRules()
+                && SessionMarker.readFrom(player).isPresent();
     }
 
     /** A kick refuses only the client that it disconnected. A record without an epoch has had no kick. */
@@ -291,35 +323,75 @@ final class ConnectionTask extends PlayerTask {
 
     /** Returns false if the logout rules need other resources. */
     private boolean trySavePosition(PlayerRequest.SavePosition save, PlayerRecord player) {
-        if (save.epoch() != player.getEpoch()) {
-            commitSuperseded();
-            return true;
-        }
         BlockPosition position = save.travelOrigin().position();
-        var state = new PlayerState(true, save.isLogout() && hasSession(player));
-        if (!state.hasSession()) {
-            sessionEdit = null;
-        } else if (!state.equals(preparedState)) {
-            var edit = new SessionEdit(engine, new Actor(save.playerId(), position, List.of()));
-            edit.addLogoutRules();
-            if (trySelectRules(edit, state)) {
-                return false;
-            }
+        boolean logsOut = save.isLogout() && isLogoutDue(player);
+        if (save.epoch() == player.getEpoch()) {
+            return tryRunRules(
+                    new RuleSelection(false, logsOut, false, position),
+                    List.of(),
+                    save.teleportNumber(),
+                    () -> commitWithRules(
+                            player,
+                            () -> listPositionMutations(save, player, logsOut),
+                            _ -> new PlayerReply.LoggedOut(save.requestId())));
         }
-        return tryRunRules(position, changes -> commitPosition(save, player, changes));
+        if (logsOut && player.getClientId() == Ban.NO_CLIENT_ID) {
+            // A ban or kick has ended the last connection, which need not be that of the request.
+            return save.epoch() == player.getEpoch() - 1
+                    ? tryLogOut(player, position, save.teleportNumber())
+                    : tryLogOut(player, getSavedPosition(player), 0);
+        }
+        commitSuperseded();
+        return true;
     }
 
-    private void commitPosition(PlayerRequest.SavePosition save, PlayerRecord player, List<ResourceChange> changes) {
-        ResourceChange.applyMutation(
-                changes, player, new Mutation.SetPosition(save.travelOrigin().position()));
-        ResourceChange.applyMutation(changes, player, save.travelOrigin());
+    private boolean tryAbortLogin(PlayerRequest.AbortLogin abort, PlayerRecord player) {
+        if (isLogoutDue(player) && SessionMarker.readFrom(player).orElseThrow().hasConnection(abort.connectionId())) {
+            return tryLogOut(player, getSavedPosition(player), 0);
+        }
+        var changes = new ArrayList<ResourceChange>(1);
+        if (engine.getRules().hasSessionRules()
+                && player.getEpoch() == abort.expectedEpoch()
+                && !player.isErased()
+                && !AbortedLogins.containsConnection(player, abort.connectionId())) {
+            ResourceChange.applyMutation(changes, player, AbortedLogins.createAddition(player, abort.connectionId()));
+        }
+        commitChanges(changes, 0, 0, _ -> new PlayerReply.LoggedOut(abort.requestId()));
+        return true;
+    }
+
+    /** Runs the logout rules without saving a position. Returns false if they need other resources. */
+    private boolean tryLogOut(PlayerRecord player, BlockPosition position, long completedTeleportNumber) {
+        return tryRunRules(
+                new RuleSelection(false, true, false, position),
+                List.of(),
+                completedTeleportNumber,
+                () -> commitWithRules(
+                        player,
+                        () -> List.of(SessionMarker.REMOVAL),
+                        _ -> new PlayerReply.LoggedOut(request.requestId())));
+    }
+
+    /** {@code player} has logged in, which sets a travel origin. */
+    private static BlockPosition getSavedPosition(PlayerRecord player) {
+        return player.getPosition()
+                .orElseGet(() -> player.getTravelOrigin().orElseThrow().position());
+    }
+
+    private static List<Mutation> listPositionMutations(
+            PlayerRequest.SavePosition save, PlayerRecord player, boolean logsOut) {
+        var mutations = new ArrayList<Mutation>(
+                List.of(new Mutation.SetPosition(save.travelOrigin().position()), save.travelOrigin()));
         Teleport teleport = player.findPendingTeleport();
         if (teleport != null && teleport.number() == save.teleportNumber()) {
-            ResourceChange.applyMutation(changes, player, new Mutation.SetCustomData(Teleport.DATA_KEY, new byte[0]));
+            mutations.add(new Mutation.SetCustomData(Teleport.DATA_KEY, new byte[0]));
         }
-        if (save.isLogout()) {
-            setSession(changes, player, false);
+        if (logsOut) {
+            mutations.add(SessionMarker.REMOVAL);
+        } else if (save.isMove()) {
+            SessionMarker.readFrom(player)
+                    .ifPresent(marker -> mutations.add(new SessionMarker(marker.connectionId(), true).toMutation()));
         }
-        commitWithRules(changes, _ -> new PlayerReply.LoggedOut(save.requestId()));
+        return mutations;
     }
 }

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.worker.commit.BatchedEdit;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.world.PlayerRecord;
@@ -32,6 +34,28 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
 
     /** What every request needs. */
     record Context(WorkerContext worker, Backlog queues, SessionLeases leases, CommitPipeline pipeline) {}
+
+    /** The task that follows it in its batch is charged for the loads, and replies. */
+    private record PrecedingStep(ResourceSet resources) implements BatchedEdit {
+        @Override
+        public ResourceSet getResources() {
+            return resources;
+        }
+
+        @Override
+        public boolean isDelayed() {
+            return false;
+        }
+
+        @Override
+        public void chargeLoads(Lease lease) {}
+
+        @Override
+        public void onCommitted(Commit commit) {}
+
+        @Override
+        public void onAborted() {}
+    }
 
     private final Context context;
 
@@ -158,11 +182,17 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     /** Commits {@code changes} like a step of the player's machine, which has an id that is unique in its batch. */
     void commitAsStep(List<ResourceChange> changes, int ruleId, Function<Commit, PlayerReply> newReplyFactory) {
         replyFactory = newReplyFactory;
-        CommitPipeline pipeline = context.pipeline();
-        pipeline.addEdit(
-                this,
-                changes,
-                new ResourceDelta.Cause(0, pipeline.getNextEditNumber(), ruleId, changes.size(), playerId));
+        context.pipeline().addEdit(this, changes, createStepCause(changes, ruleId));
+    }
+
+    /** Adds a step to the batch of this task's own commit, which must follow at once. */
+    void addPrecedingStep(List<ResourceChange> changes, int ruleId) {
+        context.pipeline()
+                .addPrecedingEdit(new PrecedingStep(getResources()), changes, createStepCause(changes, ruleId));
+    }
+
+    private ResourceDelta.Cause createStepCause(List<ResourceChange> changes, int ruleId) {
+        return new ResourceDelta.Cause(0, context.pipeline().getNextEditNumber(), ruleId, changes.size(), playerId);
     }
 
     /** Sends a reply that depends on cached state once that state is known to be committed and current. */

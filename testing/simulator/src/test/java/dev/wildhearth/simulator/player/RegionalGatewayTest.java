@@ -138,7 +138,7 @@ class RegionalGatewayTest {
                 .toList();
     }
 
-    private static long countConnections(ClusterNode gateway) {
+    static long countConnections(ClusterNode gateway) {
         return gateway.getMachine().getMetrics().getValue("gateway_connections");
     }
 }

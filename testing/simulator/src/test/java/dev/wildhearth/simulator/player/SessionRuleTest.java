@@ -25,9 +25,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Each rule appends a letter to the player's data: s for the spawn, i for a login and o for a logout. */
-class SessionRuleTest {
+public class SessionRuleTest {
+    public static final String KEY = "events";
+
     private static final long PLAYER_ID = 1;
-    private static final String KEY = "events";
 
     private final TestCluster cluster = PluginAssembly.startCluster(SimulationSettings.DEFAULTS, registry -> {
         registry.setSpawnRule(3000, transaction -> {
@@ -105,7 +106,7 @@ class SessionRuleTest {
     }
 
     /** It also uses a chunk, so that the rule is restarted. */
-    private static void appendEvent(ActionTransaction transaction, String event) {
+    public static void appendEvent(ActionTransaction transaction, String event) {
         CustomData data = transaction.getPlayerData(transaction.getActor().playerId());
         byte[] events =
                 (new String(data.getValue(KEY), StandardCharsets.UTF_8) + event).getBytes(StandardCharsets.UTF_8);

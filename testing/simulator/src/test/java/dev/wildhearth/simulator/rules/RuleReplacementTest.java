@@ -20,9 +20,12 @@ import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
+import dev.wildhearth.simulator.player.SessionRuleTest;
+import dev.wildhearth.simulator.undo.UndoOperator;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -95,6 +98,18 @@ class RuleReplacementTest {
     }
 
     @Test
+    void sessionOutlastsVersionWithoutSessionRules() {
+        activateVersion(1, "1");
+        player.getSdk().close();
+        cluster.runMillis(500);
+        activateVersion(2, "0");
+
+        cluster.logIn(1);
+
+        assertThat(readSessionEvents()).isEqualTo("ioi");
+    }
+
+    @Test
     void idleClientReceivesDeployedContent() {
         cluster.runMillis(1000);
 
@@ -142,6 +157,14 @@ class RuleReplacementTest {
         assertThat(cluster.logIn(walkerId).getSdk().getPosition()).contains(target);
     }
 
+    private String readSessionEvents() {
+        return new String(
+                new UndoOperator(cluster.servers)
+                        .readResource(ResourceId.ofPlayer(1))
+                        .getCustomValue(SessionRuleTest.KEY),
+                StandardCharsets.UTF_8);
+    }
+
     private void activateVersion(int rolloutNumber, String version) {
         placement.sendRequest(new PlacementProtocol.ActivatePlugins(rolloutNumber, version, ""));
         cluster.runMillis(300);
@@ -152,6 +175,10 @@ class RuleReplacementTest {
         return new RuleRegistry(List.<GamePlugin>of(registry -> {
             registry.addAction(
                     RULE_ID, PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> transaction.setReply(reply)));
+            if (version.equals("0")) {
+                registry.addLoginRule(1100, transaction -> SessionRuleTest.appendEvent(transaction, "i"));
+                registry.addLogoutRule(1101, transaction -> SessionRuleTest.appendEvent(transaction, "o"));
+            }
             registry.addQuery(RULE_ID, PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> {
                 lastRuleWorkerId = workerId;
                 transaction.setReply(reply);

@@ -1,0 +1,1 @@
+# rule-31: See [rule-28](rule-28.md)
