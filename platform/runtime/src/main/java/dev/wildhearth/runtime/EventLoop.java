@@ -13,7 +13,7 @@ public interface EventLoop {
         void cancel();
     }
 
-    /** Returns monotonic time, which is positive and has an arbitrary origin. */
+    /** Returns monotonic time, which is positive and has an arbitrary origin. Blocking tasks may call it too. */
     long getMonotonicNanos();
 
     /** Returns Unix time, which may step. No safety decision may depend on it. */

@@ -372,6 +372,10 @@ class ComparisonTest {
     }
 
     private ComparisonProgress compareCopies() {
+        return compareCopies(cluster);
+    }
+
+    static ComparisonProgress compareCopies(StoreCluster cluster) {
         var assignment = new PartitionMap.Assignment(cluster.clientView.getServingStores(0), Optional.empty());
         var map = new PartitionMap(Collections.nCopies(PARTITION_COUNT, assignment));
         List<Integer> partitions = IntStream.range(0, PARTITION_COUNT).boxed().toList();

@@ -7,6 +7,7 @@ import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.cluster.store.StoreReadClient;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -32,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Simulated chunk stores on a {@link ModelLog}, with one of each client. Stores 0 to 2 hold all partitions at first. */
@@ -62,10 +64,20 @@ final class StoreCluster {
         ModelLog.Feed feed;
         ChunkStoreServer server;
         ChunkStoreSettings settings = SETTINGS;
+        UnaryOperator<EventLoop> loopDecorator = UnaryOperator.identity();
 
         void restartOn(RowStore newRows) {
             node.crash();
-            NodeContext context = node.start();
+            NodeContext started = node.start();
+            var context = new NodeContext(
+                    started.nodeId(),
+                    loopDecorator.apply(started.loop()),
+                    started.network(),
+                    started.topology(),
+                    started.disk(),
+                    started.random(),
+                    started.metrics(),
+                    started.slowNodes());
             rows = newRows;
             view = new MutablePartitionView(0, 1, 2);
             try {

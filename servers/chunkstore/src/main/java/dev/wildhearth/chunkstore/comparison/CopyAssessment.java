@@ -56,6 +56,20 @@ public enum CopyAssessment {
         return judgeWithoutMajority(ownReport, reports, intactReports, hasUnreachablePeer);
     }
 
+    /**
+     * Returns whether only the encoding may separate the copy from an intact peer's, so that a round which is not exact is no
+     * evidence against it. Another {@code compaction_block_count} or compression library changes the hash, but no version.
+     */
+    public static boolean mayDifferInEncoding(CopyReport ownReport, List<CopyReport> peerReports) {
+        return !ownReport.hasConflict()
+                && peerReports.stream()
+                        .anyMatch(report -> !report.hasConflict()
+                                && report.branchPosition() == ownReport.branchPosition()
+                                && report.digest().versionSum()
+                                        == ownReport.digest().versionSum()
+                                && report.digest().hash() != ownReport.digest().hash());
+    }
+
     private static CopyAssessment judgeWithoutMajority(
             CopyReport ownReport,
             List<CopyReport> reports,

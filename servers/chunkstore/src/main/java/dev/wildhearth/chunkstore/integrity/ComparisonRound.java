@@ -89,7 +89,7 @@ final class ComparisonRound {
         if (ownResult != null) {
             return ownResult;
         }
-        return new ComparisonProtocol.Pending(job == null ? -partition.getPosition() : job.getByteCount());
+        return new ComparisonProtocol.Pending(job == null ? -partition.getPosition() : hasher.getPageCount());
     }
 
     void cancel() {

@@ -74,6 +74,10 @@ final class CopyComparer implements ComparisonRound.Listener {
     private long nextAvailabilityCheckNanos;
     private long nextRoutineNanos;
     private Need startingNeed = Need.NONE;
+
+    /** The need for the exact round that must decide a difference, while this copy stays served. */
+    private Need exactNeed = Need.NONE;
+
     private boolean lacksPeers;
 
     CopyComparer(Shared shared, Partition partition) {
@@ -149,12 +153,13 @@ final class CopyComparer implements ComparisonRound.Listener {
                 || hasStorageProblem()) {
             return Need.NONE;
         }
-        if (!partition.isVerified() || isRequested()) {
+        if (!partition.isVerified() || isRequested() || exactNeed == Need.URGENT) {
             return Need.URGENT;
         }
         // A step of the wall clock in either direction must not postpone the comparison.
         long ageMillis = Math.abs(context.getLoop().getWallClockMillis() - partition.status.comparedMillis());
-        boolean isDue = ageMillis >= ComparisonService.INTERVAL.toMillis() && nowNanos >= nextRoutineNanos;
+        boolean isDue = exactNeed == Need.ROUTINE
+                || (ageMillis >= ComparisonService.INTERVAL.toMillis() && nowNanos >= nextRoutineNanos);
         return isDue && getActivity() == Need.NONE ? Need.ROUTINE : Need.NONE;
     }
 
@@ -239,7 +244,13 @@ final class CopyComparer implements ComparisonRound.Listener {
                 lacksFormerHolder || countResponses(peerResponses, ComparisonProtocol.Unavailable.class) > 0);
         shared.finishedRounds().increment();
         boolean hasEvictedFences = evictionPosition > 0 && evictionPosition <= position;
-        boolean isFinal = shared.trust().applyAssessment(partition, finishedRound, assessment, hasEvictedFences);
+        boolean needsExactRound = !finishedRound.isExact()
+                && (assessment == CopyAssessment.OUTVOTED || assessment == CopyAssessment.NO_AGREEMENT)
+                && partition.isTrusted()
+                && CopyAssessment.mayDifferInEncoding(ownReport.get(), peerReports);
+        exactNeed = !needsExactRound ? Need.NONE : finishedRound.isRoutine() ? Need.ROUTINE : Need.URGENT;
+        boolean isFinal = !needsExactRound
+                && shared.trust().applyAssessment(partition, finishedRound, assessment, hasEvictedFences);
         boolean hasLaterConflict = !ownReport.get().hasConflict() && !partition.conflicts.isEmpty();
         lastAvailability = isFinal && !hasLaterConflict ? availability : null;
         evictionPosition = partition.isTrusted() ? 0 : evictionPosition;
@@ -283,7 +294,7 @@ final class CopyComparer implements ComparisonRound.Listener {
     private void appendMarker(Need need) {
         boolean evictsFences =
                 evictionPosition == 0 && (partition.status.isSuspect() || !partition.conflicts.isEmpty());
-        boolean isExact = partition.status.isSuspect();
+        boolean isExact = partition.status.isSuspect() || exactNeed != Need.NONE;
         shared.log().appendPartitionMarker(partition.index, evictsFences, position -> {
             startingNeed = Need.NONE;
             evictionPosition = evictsFences ? position : evictionPosition;

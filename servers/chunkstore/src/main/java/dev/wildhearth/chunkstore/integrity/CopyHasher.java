@@ -28,17 +28,12 @@ public final class CopyHasher {
         private final Round round;
         private final Consumer<Optional<CopyDigest>> callback;
         private CopyDigest digest = CopyDigest.EMPTY;
-        private long byteCount;
         private boolean isCancelled;
 
         private Job(Partition partition, Round round, Consumer<Optional<CopyDigest>> callback) {
             this.partition = partition;
             this.round = round;
             this.callback = callback;
-        }
-
-        long getByteCount() {
-            return byteCount;
         }
 
         /** Prevents further reads and the callback. */
@@ -60,7 +55,7 @@ public final class CopyHasher {
         private void addPage(Page page) {
             page.digests().forEach(resource -> digest = digest.add(resource.hash(), resource.version()));
             digest = digest.add(page.machineHash(), 0);
-            byteCount += page.byteCount();
+            pageCount++;
             totalByteCount += page.byteCount();
             comparedBytes.add(page.byteCount());
             if (page.nextKey().isEmpty()) {
@@ -82,6 +77,7 @@ public final class CopyHasher {
     private final List<BlockingExecutor> executors;
     private final Metrics.Counter comparedBytes;
     private long totalByteCount;
+    private long pageCount;
     private int nextExecutorIndex;
 
     public CopyHasher(StoreContext context, SnapshotRegistry snapshots) {
@@ -97,6 +93,11 @@ public final class CopyHasher {
     /** Returns the bytes that jobs have hashed since the start. */
     public long getByteCount() {
         return totalByteCount;
+    }
+
+    /** Returns the pages that all jobs have hashed. A job that waits behind the others is not stalled while this rises. */
+    long getPageCount() {
+        return pageCount;
     }
 
     /** {@code callback} receives the digest, or nothing if the snapshot is missing or damaged. */
@@ -123,7 +124,8 @@ public final class CopyHasher {
                                 rows,
                                 partition.index,
                                 new ResourceHasher(
-                                        context.world(), context.settings().compactionBlockCount(), isExact))
+                                        context.world(), context.settings().compactionBlockCount(), isExact),
+                                context.getLoop()::getMonotonicNanos)
                         .hashPage(startKey),
                 callback);
     }

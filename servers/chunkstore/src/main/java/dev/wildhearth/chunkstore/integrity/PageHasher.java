@@ -13,9 +13,11 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** Hashes one page of a partition. Custom data stays off the heap, unless appended deltas change it. It blocks. */
 public final class PageHasher {
@@ -26,20 +28,26 @@ public final class PageHasher {
     private static final int PAGE_BYTES = 8 << 20;
 
     private static final int MAX_RESOURCE_COUNT = 4096;
+
+    /** An exact hash can call a plug-in's generator, so a page's size does not bound the time until the next progress. */
+    private static final long MAX_PAGE_NANOS = Duration.ofMillis(250).toNanos();
+
     private static final byte[] ABSENT = new byte[0];
 
     private final RowReader rows;
     private final int partition;
     private final ResourceHasher hasher;
+    private final LongSupplier monotonicClock;
     private final RowCursor terrains;
     private final RowCursor customDataChecksums;
     private final RowCursor changes;
     private long byteCount;
 
-    PageHasher(RowReader rows, int partition, ResourceHasher hasher) {
+    PageHasher(RowReader rows, int partition, ResourceHasher hasher, LongSupplier monotonicClock) {
         this.rows = rows;
         this.partition = partition;
         this.hasher = hasher;
+        this.monotonicClock = monotonicClock;
         terrains = new RowCursor(rows, Table.EDITED_TERRAIN, partition);
         customDataChecksums = RowCursor.ofChecksums(rows, Table.CUSTOM_DATA, partition);
         changes = new RowCursor(rows, Table.CHANGES, partition);
@@ -55,8 +63,12 @@ public final class PageHasher {
         var digests = new ArrayList<ResourceDigest>();
         var states = new RowCursor(rows, Table.STATE, partition);
         Row state = states.findRow(startKey);
+        long endNanos = monotonicClock.getAsLong() + MAX_PAGE_NANOS;
         for (;
-                state != null && byteCount < PAGE_BYTES && digests.size() < MAX_RESOURCE_COUNT;
+                state != null
+                        && byteCount < PAGE_BYTES
+                        && digests.size() < MAX_RESOURCE_COUNT
+                        && (digests.isEmpty() || monotonicClock.getAsLong() < endNanos);
                 state = states.findRowAfter(state)) {
             digests.add(hashResource(state));
         }
