@@ -16,5 +16,5 @@ That exception was removed, and the limit is 60 s for all seeds again.
 | Let the planner weigh a split against the measured time of a handover | Not tried |
 | Limit such seeds to 10 ms, as with random routing | Rejected, because it would hide the fault |
 
-**Test.** `SplitTownTest` is an expected failure on one seed, so a change of the servers' timing can make it pass. Then search new seeds for the message
-`edits have no outcome`, which about one in 3,000 has.
+**Test.** `SplitTownTest` is an expected failure: four players in a divided town save 211 edits in 20 s, a quarter of what they save in an undivided one.
+It replaced a test of one seed, which passed after an unrelated change of the servers' timing.

@@ -8,4 +8,4 @@ It cannot fetch one from peers that are suspect, so nothing decides between them
 
 Not tried: flushing a new copy before it counts as verified, or building it from the records that the log retains.
 
-**Test.** `StoppedPartitionTest` is an expected failure on that seed, so a change of the servers' timing can make it pass.
+**Test.** `ComparisonTest.decidesDisputeWithThirdCopyThatWasNeverFlushed` is an expected failure. It replaced a test of that seed, which passed after an unrelated change of the servers' timing.

@@ -317,6 +317,24 @@ class ComparisonTest {
         assertOnlyFirstStoreWasRepaired();
     }
 
+    /** A store that has never flushed its copy returns as with an empty disk. */
+    @Test
+    @KnownBug(id = "store-37", failure = "outvoted copies")
+    void decidesDisputeWithThirdCopyThatWasNeverFlushed() throws IOException {
+        Store thirdStore = cluster.stores.get(2);
+        thirdStore.node.crash();
+        writeWrongRow(store, WrongRow.WRONG_SLOT);
+        store.feed.mismatchListener.accept(PARTITION);
+        cluster.waitUntil(() -> !cluster.log.stopReasons.isEmpty());
+
+        thirdStore.restartOn(new MemoryRowStore());
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(store.getMetric("store_outvoted_copies_total"))
+                .as("outvoted copies")
+                .isOne();
+    }
+
     @Test
     void endsWithoutCopyWhoseDiskIsFull() {
         store.getMemoryRows().setFull(true);
