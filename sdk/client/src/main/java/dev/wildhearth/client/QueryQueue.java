@@ -50,36 +50,44 @@ final class QueryQueue {
         return QueryReply.newBuilder().setStatus(status).setReason(reason).build();
     }
 
-    void addQuery(int queryId, ByteString payload, Consumer<QueryReply> callback) {
+    /** Returns the reply to a query that is refused. Otherwise {@code callback} gets the reply, never inside this call. */
+    Optional<QueryReply> enqueueQuery(int queryId, ByteString payload, Consumer<QueryReply> callback) {
         Optional<String> exceededLimit = RequestLimits.findExceededLimit(payload, List.of());
         if (exceededLimit.isPresent()) {
-            callback.accept(createFailure(QueryReply.Status.REJECTED, exceededLimit.get()));
-        } else if (queries.size() == MAX_QUERY_COUNT) {
-            callback.accept(
-                    createFailure(QueryReply.Status.UNAVAILABLE, "queue is full: maxQueryCount=" + MAX_QUERY_COUNT));
-        } else {
-            long requestId = ++lastRequestId;
-            queries.put(
-                    requestId,
-                    new PendingQuery(
-                            Query.newBuilder()
-                                    .setRequestId(requestId)
-                                    .setQueryId(queryId)
-                                    .setPayload(payload)
-                                    .build(),
-                            path.getCurrent(),
-                            callback));
-            scheduler.schedule(
-                    TIMEOUT,
-                    () -> completeQuery(requestId, createFailure(QueryReply.Status.UNAVAILABLE, "query timed out")));
-            sendQueries();
+            return Optional.of(createFailure(QueryReply.Status.REJECTED, exceededLimit.get()));
         }
+        if (queries.size() == MAX_QUERY_COUNT) {
+            return Optional.of(
+                    createFailure(QueryReply.Status.UNAVAILABLE, "queue is full: maxQueryCount=" + MAX_QUERY_COUNT));
+        }
+        long requestId = ++lastRequestId;
+        Query query = Query.newBuilder()
+                .setRequestId(requestId)
+                .setQueryId(queryId)
+                .setPayload(payload)
+                .build();
+        queries.put(requestId, new PendingQuery(query, path.getCurrent(), callback));
+        scheduler.schedule(
+                TIMEOUT,
+                () -> completeQuery(requestId, createFailure(QueryReply.Status.UNAVAILABLE, "query timed out")));
+        scheduler.execute(this::sendQueries);
+        return Optional.empty();
     }
 
     void startConnection(Welcome welcome) {
         isSupported = welcome.getFeaturesList().contains(Feature.QUERIES);
         sentIds.clear();
-        sendQueries();
+        if (!queries.isEmpty()) {
+            scheduler.execute(this::sendQueries);
+        }
+    }
+
+    /** Sends the waiting queries, as far as the limits allow, because a flush after the move would omit their positions. */
+    void flushBeforeMove() {
+        if (isSupported && !sentIds.containsAll(queries.keySet())) {
+            sender.flushRequests();
+            sendQueries();
+        }
     }
 
     void handleReply(QueryReply reply) {
@@ -110,19 +118,27 @@ final class QueryQueue {
             failQueries("the gateway does not support queries");
         }
         for (PendingQuery pending : queries.values()) {
-            if (isPacing || !connector.isLoggedIn() || sentIds.size() == RequestLimits.MAX_OUTSTANDING_QUERIES) {
+            if (!connector.isLoggedIn() || sentIds.size() == RequestLimits.MAX_OUTSTANDING_QUERIES) {
                 return;
             }
             if (!connector.prepareToSend() || awaitsMove(pending)) {
-                isPacing = true;
-                scheduler.schedule(PACING_INTERVAL, () -> {
-                    isPacing = false;
-                    sendQueries();
-                });
-            } else if (sentIds.add(pending.query().getRequestId())) {
+                schedulePacingTimer();
+                return;
+            }
+            if (sentIds.add(pending.query().getRequestId())) {
                 connector.sendFrame(
                         ClientFrame.newBuilder().addQueries(pending.query()).build());
             }
+        }
+    }
+
+    private void schedulePacingTimer() {
+        if (!isPacing) {
+            isPacing = true;
+            scheduler.schedule(PACING_INTERVAL, () -> {
+                isPacing = false;
+                sendQueries();
+            });
         }
     }
 }

@@ -11,6 +11,11 @@ public interface Scheduler {
     /** Runs {@code task} after the current task. Thread-safe. */
     void execute(Runnable task);
 
+    /** Returns whether the caller runs on this scheduler, or false if that is unknown. Thread-safe. */
+    default boolean isCurrentThread() {
+        return false;
+    }
+
     void schedule(Duration delay, Runnable task);
 
     /** Receives what a listener or callback of the application has thrown. The client continues afterwards. */

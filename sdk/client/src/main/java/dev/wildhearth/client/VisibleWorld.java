@@ -80,6 +80,7 @@ public interface VisibleWorld {
 
     /** Submits an edit that the player has made from this view, with the {@linkplain #addExpectations expectations}. */
     default void submit(WildhearthClient client, Action action, Consumer<EditResult> callback) {
+        client.runDeferredCalls();
         client.submit(addExpectations(action), callback);
     }
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -45,8 +44,11 @@ public final class WildhearthClient {
     private static final int MAX_RETRY_AFTER_MILLIS = 60_000;
 
     private static final String CLOSED_REASON = "client is closed";
+    private static final QueryReply CLOSED_REPLY =
+            QueryQueue.createFailure(QueryReply.Status.UNAVAILABLE, CLOSED_REASON);
 
     private final Scheduler scheduler;
+    private final CallSequencer calls;
     private final TokenSource tokens;
     private final ClientSettings settings;
     private final ListenerList listener;
@@ -88,6 +90,7 @@ public final class WildhearthClient {
             ClientSettings settings,
             ClientListener... listeners) {
         this.scheduler = scheduler;
+        calls = new CallSequencer(scheduler);
         tokens = new TokenSource(scheduler, tokenSupplier);
         this.settings = settings;
         listener = new ListenerList(List.of(listeners), scheduler);
@@ -118,26 +121,33 @@ public final class WildhearthClient {
      * inside this call.
      */
     public void submit(Action action, Consumer<EditResult> callback) {
+        runDeferredCalls();
         enqueueEdit(action, callback)
                 .ifPresent(refusal -> scheduler.execute(() -> listener.invokeCallback(callback, refusal)));
     }
 
-    /** Submits an edit from any thread. The future completes on the scheduler, or at once if that has stopped. */
+    /**
+     * Submits an edit from any thread, in order with that thread's other calls. The future completes on the scheduler, or
+     * at once if that has stopped.
+     */
     public CompletableFuture<EditResult> submitAsync(Action action) {
         var result = new CompletableFuture<EditResult>();
-        try {
-            scheduler.execute(() -> enqueueEdit(action, result::complete).ifPresent(result::complete));
-        } catch (RejectedExecutionException _) {
-            result.complete(EditResult.createNotSent(CLOSED_REASON));
-        }
+        calls.runCall(
+                () -> enqueueEdit(action, result::complete)
+                        .ifPresent(refusal -> calls.runLater(() -> result.complete(refusal))),
+                () -> result.complete(EditResult.createNotSent(CLOSED_REASON)));
         return result;
     }
 
     /**
      * Moves the player, and so the view. A position outside the world is replaced by the nearest one inside it. The
-     * move is sent after the edits that were submitted before it.
+     * move is sent after the edits and queries that were submitted before it.
      */
     public void moveTo(Position position) {
+        runDeferredCalls();
+        if (isConnected) {
+            queries.flushBeforeMove();
+        }
         path.moveTo(position);
         sender.scheduleFlush();
     }
@@ -148,16 +158,12 @@ public final class WildhearthClient {
      */
     public CompletableFuture<QueryReply> queryAsync(int queryId, ByteString payload) {
         var result = new CompletableFuture<QueryReply>();
-        try {
-            scheduler.execute(() -> {
-                queries.addQuery(queryId, payload, result::complete);
-                if (connector.isClosed()) {
-                    queries.failQueries(CLOSED_REASON);
-                }
-            });
-        } catch (RejectedExecutionException _) {
-            result.complete(QueryQueue.createFailure(QueryReply.Status.UNAVAILABLE, CLOSED_REASON));
-        }
+        calls.runCall(
+                () -> (connector.isClosed()
+                                ? Optional.of(CLOSED_REPLY)
+                                : queries.enqueueQuery(queryId, payload, result::complete))
+                        .ifPresent(refusal -> calls.runLater(() -> result.complete(refusal))),
+                () -> result.complete(CLOSED_REPLY));
         return result;
     }
 
@@ -243,6 +249,11 @@ public final class WildhearthClient {
         return window.getQueuedCount() + window.getOutstandingCount();
     }
 
+    /** Makes the earlier calls of {@link #submitAsync} and {@link #queryAsync} on the scheduler's own thread take effect. */
+    void runDeferredCalls() {
+        calls.runOwnDeferredCalls();
+    }
+
     /** Returns the result of an edit that is refused. Otherwise {@code callback} gets the result later. */
     private Optional<EditResult> enqueueEdit(Action action, Consumer<EditResult> callback) {
         if (connector.isClosed()) {
@@ -321,9 +332,9 @@ public final class WildhearthClient {
         sender.startConnection(welcome);
         viewRadius.startConnection(welcome);
         poseSender.startConnection(welcome);
+        queries.startConnection(welcome);
         isConnected = true;
         listener.onConnected(welcome, connector.getGatewayIndex());
-        queries.startConnection(welcome);
         resendEdits();
     }
 
@@ -408,6 +419,7 @@ public final class WildhearthClient {
 
         @Override
         public void onFrameReceived(ReceivedFrame wireFrame) {
+            runDeferredCalls();
             ReceivedFrame receivedFrame = cachedView == null
                     ? wireFrame
                     : wireFrame.withMessage(cachedView.applyFrame(wireFrame.toMessage()));

@@ -61,6 +61,7 @@ final class FakeNetwork implements Scheduler, Transport {
     final List<Throwable> callbackFailures = new ArrayList<>();
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::index));
+    boolean reportsCurrentThread;
     private long nowNanos;
     private long taskCount;
 
@@ -72,6 +73,11 @@ final class FakeNetwork implements Scheduler, Transport {
     @Override
     public void execute(Runnable task) {
         schedule(Duration.ZERO, task);
+    }
+
+    @Override
+    public boolean isCurrentThread() {
+        return reportsCurrentThread;
     }
 
     @Override

@@ -94,7 +94,8 @@ public final class ClientLoop implements Scheduler, Transport {
                 bootstrap, sslContext, gateways.getGateway(gatewayIndex), receivedFrame, handler);
     }
 
-    boolean isCurrentThread() {
+    @Override
+    public boolean isCurrentThread() {
         return eventLoop.inEventLoop();
     }
 
