@@ -118,10 +118,13 @@ export const exchangeItems = defineAction(ActionId.EXCHANGE_ITEMS, ExchangeItems
 
 export const grantItems = defineAction(ActionId.GRANT_ITEMS, GrantItemsSchema);
 export const offerTrade = defineAction(ActionId.OFFER_TRADE, OfferTradeSchema);
-export const acceptTrade = defineAction(ActionId.ACCEPT_TRADE, AcceptTradeSchema, ({ senderId, offerId }, view) => {
+export const acceptTrade = defineAction(ActionId.ACCEPT_TRADE, AcceptTradeSchema, (action, view) => {
+  const { senderId, offerId } = action;
   const offer = view.findTradeOffer(senderId);
   if (offer?.offerId !== offerId) return {};
+  action.expirationTick ||= offer.expirationTick;
   return {
+    payload: toBinary(AcceptTradeSchema, action),
     prediction: {
       removals: listChanges(undefined, ...offer.requested),
       additions: listChanges(undefined, ...offer.offered),

@@ -1,9 +1,14 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { CancelTradeSchema, IgniteExplosiveSchema, TradeOfferSchema } from "../../src/generated/wildhearth/game_pb";
+import {
+  AcceptTradeSchema,
+  CancelTradeSchema,
+  IgniteExplosiveSchema,
+  TradeOfferSchema,
+} from "../../src/generated/wildhearth/game_pb";
 import { Feature, Outcome } from "../../src/generated/wildhearth/player_pb";
-import { breakBlock, cancelTrade, exchangeItems, igniteExplosive, placeBlock } from "../../src/actions";
+import { acceptTrade, breakBlock, cancelTrade, exchangeItems, igniteExplosive, placeBlock } from "../../src/actions";
 import { getBlockIndex } from "../../src/terrain";
 import { FakeGateway } from "./fake-gateway";
 
@@ -234,6 +239,22 @@ test("predicts a plug-in's block, its drops and their stack limit", async (conte
   assert.deepEqual(
     client.predictedView.inventory.flatMap((items) => [items?.type, items?.count]),
     [gem, 2, gem, 1],
+  );
+});
+
+test("accepts only the offer in view, even if its id recurs", async (context) => {
+  const gateway = await logIn(context);
+  const value = toBinary(
+    TradeOfferSchema,
+    create(TradeOfferSchema, { senderId: 3n, offerId: 40n, expirationTick: 9n }),
+  );
+  gateway.sendFrame({ playerUpdates: [{ data: [{ key: "client/trade/3", value }] }] });
+
+  void gateway.client.submitEdit(acceptTrade({ senderId: 3n, offerId: 40n }));
+
+  assert.deepEqual(
+    gateway.listEdits().map((edit) => fromBinary(AcceptTradeSchema, edit.payload).expirationTick),
+    [9n],
   );
 });
 

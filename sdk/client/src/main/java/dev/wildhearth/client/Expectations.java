@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import dev.wildhearth.protocol.ExpectedBlock;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.game.AcceptTrade;
 import dev.wildhearth.protocol.game.BreakBlock;
 import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.ExchangeItems;
@@ -88,6 +89,16 @@ record Expectations(VisibleWorld view) {
                 VisibleBlast.computeChecksum(view, action.getPosition())
                         .map(checksum ->
                                 action.toBuilder().setBlastChecksum(checksum).build())
+                        .orElse(null);
+            case AcceptTrade action
+            when action.getExpirationTick() == 0 ->
+                view.getTradeOffers().stream()
+                        .filter(offer -> offer.getSenderId() == action.getSenderId()
+                                && offer.getOfferId() == action.getOfferId())
+                        .findFirst()
+                        .map(offer -> action.toBuilder()
+                                .setExpirationTick(offer.getExpirationTick())
+                                .build())
                         .orElse(null);
             case CancelTrade action
             when action.getOfferId() == 0 ->

@@ -18,6 +18,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Slot;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.game.AcceptTrade;
 import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.protocol.game.TradeOffer;
@@ -91,6 +92,19 @@ class PredictedViewTest {
 
         assertThat(view.getContainer(CHEST).orElseThrow().getFirst().getCount()).isEqualTo(10);
         assertThat(view.getPredictedEditCount()).isZero();
+    }
+
+    @Test
+    void acceptsOnlyTheOfferInViewEvenIfItsIdRecurs() throws IOException {
+        var offer = TradeOffer.newBuilder().setSenderId(3).setOfferId(40).setExpirationTick(9);
+        var update = PlayerUpdate.newBuilder();
+        update.addDataBuilder().setKey("client/trade/3").setValue(offer.build().toByteString());
+        connection.deliverFrame(ServerFrame.newBuilder().addPlayerUpdates(update));
+
+        Action acceptance = view.addExpectations(Actions.acceptTrade(3, 40));
+
+        assertThat(AcceptTrade.parseFrom(acceptance.payload()).getExpirationTick())
+                .isEqualTo(9);
     }
 
     @Test

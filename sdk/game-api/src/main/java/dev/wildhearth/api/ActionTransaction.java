@@ -4,7 +4,7 @@ import dev.wildhearth.world.BlockPosition;
 
 /** The transaction of a player's edit. */
 public interface ActionTransaction extends Transaction, Authorization {
-    /** Returns the edit's number, which no other edit of this player has. */
+    /** Returns the edit's number, which no other edit of this player has, unless an operator has discarded that one. */
     long getSequenceNumber();
 
     default Inventory getActorInventory() {

@@ -95,7 +95,9 @@ final class TradeRules {
         CustomData offers = transaction.getPlayerData(transaction.getActor().playerId());
         String key = KEY_PREFIX + action.getSenderId();
         TradeOffer offer = readOffer(offers, key);
-        if (offer.getOfferId() != action.getOfferId() || getExpirationTick(offer) < transaction.getCurrentTick()) {
+        if (offer.getOfferId() != action.getOfferId()
+                || (action.getExpirationTick() != 0 && action.getExpirationTick() != offer.getExpirationTick())
+                || getExpirationTick(offer) < transaction.getCurrentTick()) {
             throw new RejectionException("offer was replaced or has expired: offerId=" + action.getOfferId());
         }
         offers.removeValue(key);

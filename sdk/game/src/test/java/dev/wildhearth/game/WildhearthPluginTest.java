@@ -6,6 +6,7 @@ import static dev.wildhearth.world.NaturalBlocks.STONE;
 import static dev.wildhearth.world.Outcome.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.protocol.game.AcceptTrade;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.CraftItems;
@@ -136,6 +137,20 @@ class WildhearthPluginTest extends RuleFixture {
         long expiredOfferId = offerLogsForStone(1);
         world.advanceTicks(6001);
         assertThat(acceptTrade(expiredOfferId).reason()).contains("expired");
+    }
+
+    /** After an accepted rollback, the sender's next offer can have the id of one that was discarded. */
+    @Test
+    void rejectsALaterOfferWithTheSameId() {
+        long discardedTick = world.query(transaction -> transaction.getCurrentTick() + 6000);
+        world.advanceTicks(1);
+        var acceptance = AcceptTrade.newBuilder().setSenderId(1).setOfferId(offerLogsForStone(3));
+
+        assertThat(runAction(SECOND_PLAYER, ActionId.ACCEPT_TRADE, acceptance.setExpirationTick(discardedTick))
+                        .reason())
+                .contains("replaced");
+        assertThat(runAction(SECOND_PLAYER, ActionId.ACCEPT_TRADE, acceptance.setExpirationTick(discardedTick + 1)))
+                .isEqualTo(SAVED);
     }
 
     @Test

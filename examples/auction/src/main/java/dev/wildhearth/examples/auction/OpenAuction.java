@@ -79,11 +79,13 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
         transaction.setReply(auction.toBytes());
     }
 
-    /** An undo would lower a stored counter, and a delayed bid could then buy another lot. Sequence numbers stay. */
+    /** An undo would lower a stored counter, and a delayed bid could then buy another lot. Sequence numbers stay,
+     * but recur after an accepted rollback, which the tick does not. */
     private static long computeAuctionId(ActionTransaction transaction) {
-        UUID hash = UUID.nameUUIDFromBytes(ByteBuffer.allocate(2 * Long.BYTES)
+        UUID hash = UUID.nameUUIDFromBytes(ByteBuffer.allocate(3 * Long.BYTES)
                 .putLong(transaction.getActor().playerId())
                 .putLong(transaction.getSequenceNumber())
+                .putLong(transaction.getCurrentTick())
                 .array());
         return (hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) & Long.MAX_VALUE;
     }
