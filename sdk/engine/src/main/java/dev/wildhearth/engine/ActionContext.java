@@ -20,6 +20,11 @@ final class ActionContext extends RuleContext implements ActionTransaction {
     }
 
     @Override
+    Actor findRequestActor() {
+        return actor;
+    }
+
+    @Override
     public long getSequenceNumber() {
         return sequenceNumber;
     }

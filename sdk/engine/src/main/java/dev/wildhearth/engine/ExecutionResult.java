@@ -34,7 +34,7 @@ public sealed interface ExecutionResult {
      */
     record Rejected(String reason, boolean isFault) implements ExecutionResult {}
 
-    /** The rule used a resource that was not available. It has been added to the edit's set. */
+    /** The rule used a resource that was not available. It has been added to the edit's set. See also {@link ResourceSet#takePositionWait}. */
     record Incomplete() implements ExecutionResult {}
 
     /** The rule cannot run yet. The edit has no outcome, and must be prepared again later. */

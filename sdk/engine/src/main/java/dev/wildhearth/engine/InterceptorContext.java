@@ -5,6 +5,7 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The transaction that an interceptor receives. */
 final class InterceptorContext extends RuleContext implements InterceptorTransaction {
@@ -25,6 +26,12 @@ final class InterceptorContext extends RuleContext implements InterceptorTransac
     @Override
     public Optional<Actor> findActor() {
         return Optional.ofNullable(origin.actor());
+    }
+
+    @Override
+    @Nullable
+    Actor findRequestActor() {
+        return origin.actor();
     }
 
     @Override

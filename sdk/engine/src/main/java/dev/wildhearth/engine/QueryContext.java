@@ -27,6 +27,11 @@ final class QueryContext extends RuleContext implements QueryTransaction {
     }
 
     @Override
+    Actor findRequestActor() {
+        return actor;
+    }
+
+    @Override
     public void setReply(byte[] payload) {
         setReply(payload, RuleOutput.MAX_QUERY_REPLY_BYTES);
     }

@@ -16,6 +16,7 @@ public final class ResourceSet implements ResourceDeclaration {
     private int size;
     private int maxSize = MAX_RESOURCE_COUNT;
     private boolean needsCustomData;
+    private boolean awaitsPositions;
 
     ResourceSet(WorldSettings world, ResourceId ownResourceId) {
         this.ownResourceId = ownResourceId;
@@ -39,6 +40,13 @@ public final class ResourceSet implements ResourceDeclaration {
     /** Returns whether the edit has found a chunk's custom data missing. It then gets that of all its chunks. */
     public boolean needsCustomData() {
         return needsCustomData;
+    }
+
+    /** Returns whether a run since the last call has lacked players' positions. The next run should then wait for a tick. */
+    public boolean takePositionWait() {
+        boolean result = awaitsPositions;
+        awaitsPositions = false;
+        return result;
     }
 
     @Override
@@ -78,11 +86,17 @@ public final class ResourceSet implements ResourceDeclaration {
         maxSize = newMaxSize;
     }
 
+    /** This set also takes over the position wait of {@code other}. */
     void addAll(ResourceSet other) {
         for (int index = 0; index < other.size; index++) {
             addResource(other.getResourceId(index), other.needsBlocks[index]);
         }
         needsCustomData |= other.needsCustomData;
+        awaitsPositions |= other.takePositionWait();
+    }
+
+    void addPositionWait() {
+        awaitsPositions = true;
     }
 
     void addCustomData() {

@@ -7,6 +7,7 @@ import dev.wildhearth.api.NamedRecord;
 import dev.wildhearth.api.PlayerPosition;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
+import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
@@ -25,6 +26,7 @@ import dev.wildhearth.world.Teleport;
 import dev.wildhearth.world.TransientMessage;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the operations that all rules share into mutations of a {@link WorkingSet}. */
 abstract class RuleContext implements Transaction {
@@ -251,12 +253,18 @@ abstract class RuleContext implements Transaction {
 
     @Override
     public List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks) {
-        return new PlayerPositionAccess(workingSet).listPlayersNear(center, radiusBlocks);
+        return new PlayerPositionAccess(workingSet, findRequestActor()).listPlayersNear(center, radiusBlocks);
     }
 
     @Override
     public Optional<PlayerPosition> findPlayerPosition(long playerId) {
-        return new PlayerPositionAccess(workingSet).findPosition(playerId);
+        return new PlayerPositionAccess(workingSet, findRequestActor()).findPosition(playerId);
+    }
+
+    /** Returns the player whose request the rule serves. */
+    @Nullable
+    Actor findRequestActor() {
+        return null;
     }
 
     void setReply(byte[] payload, int maxBytes) {

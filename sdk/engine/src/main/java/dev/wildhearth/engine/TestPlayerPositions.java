@@ -22,11 +22,6 @@ final class TestPlayerPositions implements PlayerPositions {
     }
 
     @Override
-    public boolean coversRadius(BlockPosition center, int radiusBlocks) {
-        return true;
-    }
-
-    @Override
     public List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks) {
         return positionsById.values().stream()
                 .filter(player ->

@@ -94,6 +94,8 @@ final class WorkingSet {
     /** The first resource that the run could not use. */
     private @Nullable ResourceId missingResourceId;
 
+    private boolean lacksPositions;
+
     /** Remains set if an error, such as a stack overflow, has interrupted a mutation. No rollback can repair that copy. */
     private @Nullable Resource mutatingResource;
 
@@ -236,7 +238,13 @@ final class WorkingSet {
     }
 
     boolean isIncomplete() {
-        return missingResourceId != null && mutatingResource == null;
+        return (missingResourceId != null || lacksPositions) && mutatingResource == null;
+    }
+
+    /** The rule has received an incomplete answer about players' positions. */
+    void markPositionsMissing() {
+        lacksPositions = true;
+        resources.addPositionWait();
     }
 
     @Nullable

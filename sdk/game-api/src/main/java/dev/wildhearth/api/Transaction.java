@@ -161,10 +161,10 @@ public interface Transaction {
 
     /**
      * Returns the online players within {@code radiusBlocks}, nearest first. It needs {@link
-     * GameRegistry#enablePlayerPositions}, and may reject the edit if the radius reaches over 128 blocks from the edit's anchor.
+     * GameRegistry#enablePlayerPositions}. The actor, if there is one, counts as online at the actor's position.
      */
     List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks);
 
-    /** Returns an online player's position. It may be empty for one who is over 128 blocks from the edit's anchor. */
+    /** Returns an online player's position, anywhere in the world. */
     Optional<PlayerPosition> findPlayerPosition(long playerId);
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Players' locations by id and by area. Viewers read them through a player's <em>slot</em>, an index into flat arrays
@@ -77,6 +78,12 @@ final class LocationIndex {
     long findAreaCode(long playerId) {
         Entry entry = entriesById.get(playerId);
         return entry == null ? -1 : entry.areaCode;
+    }
+
+    @Nullable
+    PlayerLocation findLocation(long playerId) {
+        Entry entry = entriesById.get(playerId);
+        return entry == null ? null : getLocation(entry.slot);
     }
 
     /** Returns the areas that have players. */

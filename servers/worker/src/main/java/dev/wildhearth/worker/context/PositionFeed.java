@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,9 @@ public final class PositionFeed implements PlayerPositions {
 
     /** A gateway that is silent for this long has probably lost its players. */
     private static final long EXPIRY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Rules wait this long for a gateway's answer to a subscription, and then do without that gateway's players. */
+    private static final long ANSWER_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
     private record Report(PositionProtocol.Player player, long receiptNanos) {
         boolean isNear(BlockPosition center, int radiusBlocks) {
@@ -51,6 +55,7 @@ public final class PositionFeed implements PlayerPositions {
     private final Map<NodeId, Link> links = new TreeMap<>();
     private final Long2ObjectMap<Report> reportsByPlayer = new Long2ObjectOpenHashMap<>();
     private final Map<AreaId, AreaPlayers> playersByArea = new HashMap<>();
+    private final PositionRequests requests = new PositionRequests();
     private long nextConnectNanos = Long.MIN_VALUE;
     private boolean isIndexOutdated;
 
@@ -74,17 +79,21 @@ public final class PositionFeed implements PlayerPositions {
         }
         if (isNeeded && nowNanos >= nextConnectNanos && context.getClusterVersion() >= EntityState.CLUSTER_VERSION) {
             nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
-            var subscription = new PositionProtocol.Subscription(context.nodeId(), worldClock.getMillis());
-            for (NodeId gatewayId : context.topology().getNodes(Role.GATEWAY)) {
-                Link link = links.computeIfAbsent(gatewayId, Link::new);
-                if (link.connection.isWritable()) {
-                    link.connection.send(subscription);
-                }
-            }
+            context.topology().getNodes(Role.GATEWAY).forEach(gatewayId -> links.computeIfAbsent(gatewayId, Link::new));
+            sendSubscription(nowNanos);
+        } else if (isNeeded && requests.hasUnsentRequest()) {
+            sendSubscription(nowNanos);
         }
         if (isIndexOutdated) {
             rebuildIndex();
         }
+        long answeredNumber = requests.getSentNumber();
+        for (Link link : links.values()) {
+            if (nowNanos - link.waitStartNanos <= ANSWER_TIMEOUT_NANOS) {
+                answeredNumber = Math.min(answeredNumber, link.answeredNumber);
+            }
+        }
+        requests.recordAnswers(answeredNumber);
     }
 
     /** The caller must not modify the result. */
@@ -108,10 +117,31 @@ public final class PositionFeed implements PlayerPositions {
     }
 
     @Override
-    public boolean coversRadius(BlockPosition center, int radiusBlocks) {
-        return isOwned(AreaId.ofChunk(center.getChunkId()))
-                || AreaId.listAreasNear(center, radiusBlocks).stream()
-                        .allMatch(areaId -> areaId.listNeighborhood().stream().anyMatch(this::isOwned));
+    public Coverage requestRadius(BlockPosition center, int radiusBlocks) {
+        Coverage coverage = Coverage.COMPLETE;
+        if (!isOwned(AreaId.ofChunk(center.getChunkId()))) {
+            for (AreaId areaId : AreaId.listAreasNear(center, radiusBlocks)) {
+                if (areaId.listNeighborhood().stream().noneMatch(this::isOwned)) {
+                    Coverage areaCoverage = canRequest()
+                            ? requests.requestArea(
+                                    areaId.mortonCode(), context.loop().getMonotonicNanos())
+                            : Coverage.UNAVAILABLE;
+                    coverage = Collections.max(List.of(coverage, areaCoverage));
+                }
+            }
+        }
+        return coverage;
+    }
+
+    @Override
+    public Coverage requestPlayer(long playerId) {
+        Report report = reportsByPlayer.get(playerId);
+        if (report != null && isOwned(AreaId.ofChunk(report.player().position().getChunkId()))) {
+            return Coverage.COMPLETE;
+        }
+        return canRequest()
+                ? requests.requestPlayer(playerId, context.loop().getMonotonicNanos())
+                : Coverage.UNAVAILABLE;
     }
 
     @Override
@@ -142,6 +172,24 @@ public final class PositionFeed implements PlayerPositions {
     @Override
     public Optional<PlayerPosition> findPosition(long playerId) {
         return Optional.ofNullable(reportsByPlayer.get(playerId)).map(this::toPosition);
+    }
+
+    private boolean canRequest() {
+        return context.getClusterVersion() >= PositionProtocol.REQUEST_CLUSTER_VERSION;
+    }
+
+    private void sendSubscription(long nowNanos) {
+        PositionProtocol.Subscription subscription =
+                requests.createSubscription(context.nodeId(), worldClock.getMillis(), nowNanos);
+        for (Link link : List.copyOf(links.values())) {
+            if (link.answeredNumber == link.sentNumber) {
+                link.waitStartNanos = nowNanos;
+            }
+            link.sentNumber = subscription.number();
+            if (link.connection.isWritable()) {
+                link.connection.send(subscription);
+            }
+        }
     }
 
     private boolean isOwned(AreaId areaId) {
@@ -184,6 +232,11 @@ public final class PositionFeed implements PlayerPositions {
         final Connection<PositionProtocol.Subscription> connection;
         List<PositionProtocol.Player> players = List.of();
         long receiptNanos;
+        long sentNumber;
+        long answeredNumber;
+
+        /** Since when a subscription has waited for the gateway's next answer. */
+        long waitStartNanos;
 
         Link(NodeId gatewayId) {
             this.gatewayId = gatewayId;
@@ -195,6 +248,10 @@ public final class PositionFeed implements PlayerPositions {
             players = positions.players();
             receiptNanos = context.loop().getMonotonicNanos();
             isIndexOutdated = true;
+            if (positions.subscriptionNumber() > answeredNumber) {
+                answeredNumber = positions.subscriptionNumber();
+                waitStartNanos = receiptNanos;
+            }
         }
 
         @Override

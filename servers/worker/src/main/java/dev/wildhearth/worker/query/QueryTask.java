@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
@@ -95,6 +96,9 @@ final class QueryTask implements Environment {
                 answerQuery(QueryProtocol.Status.REJECTED, rejected.reason(), PlayerRecord.NO_REPLY);
             case ExecutionResult.Deferred() ->
                 failQuery("rule is loading its classes, has exceeded its short time limit, or has exhausted the heap");
+            case ExecutionResult.Incomplete()
+            when edit.getResources().takePositionWait() ->
+                worker.loop().schedule(Machine.Schedule.TICK_DURATION, () -> runUnlessFinished(this::scheduleRun));
             case ExecutionResult.Incomplete() -> readMissingResources(edit.getResources());
         }
     }

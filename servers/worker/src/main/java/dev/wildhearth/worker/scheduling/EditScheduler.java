@@ -5,6 +5,7 @@ import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Outcome;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -161,6 +162,10 @@ public final class EditScheduler implements SessionLeases.Listener {
                 refuseEdit(edit, EditFailures.REFUSAL);
                 return;
             }
+            if (edit.getResources().takePositionWait()) {
+                waitForPositions(edit);
+                return;
+            }
             unpinFrom(edit, countOrderedPins(edit));
         }
         if (edit.tryReduceResources()) {
@@ -168,14 +173,8 @@ public final class EditScheduler implements SessionLeases.Listener {
             return;
         }
         boolean isFirstWait = waitingEdits.add(edit);
-        if (isFirstWait) {
-            edit.lastProgressNanos = worker.loop().getMonotonicNanos();
-            edit.attemptStartNanos = edit.lastProgressNanos;
-            if (edit.waitStartNanos == 0) {
-                edit.waitStartNanos = edit.lastProgressNanos;
-            } else if (expireIfOverdue(edit, edit.lastProgressNanos)) {
-                return;
-            }
+        if (isFirstWait && !tryStartWait(edit)) {
+            return;
         }
         Lease awaitedLease = pinResources(edit);
         if (awaitedLease == null) {
@@ -186,6 +185,30 @@ public final class EditScheduler implements SessionLeases.Listener {
         if (isFirstWait) {
             edit.onWaitStarted();
         }
+    }
+
+    /** Returns false if the edit has expired. */
+    private boolean tryStartWait(PendingEdit edit) {
+        edit.lastProgressNanos = worker.loop().getMonotonicNanos();
+        edit.attemptStartNanos = edit.lastProgressNanos;
+        if (edit.waitStartNanos == 0) {
+            edit.waitStartNanos = edit.lastProgressNanos;
+            return true;
+        }
+        return !expireIfOverdue(edit, edit.lastProgressNanos);
+    }
+
+    /** The positions change once in each tick. The edit holds no pin meanwhile. */
+    private void waitForPositions(PendingEdit edit) {
+        if (waitingEdits.add(edit) && !tryStartWait(edit)) {
+            return;
+        }
+        unpinFrom(edit, 0);
+        worker.loop().schedule(Machine.Schedule.TICK_DURATION, () -> {
+            if (waitingEdits.contains(edit)) {
+                restartEdit(edit, 0);
+            }
+        });
     }
 
     /** No store answers a read of a stopped partition, so an edit that uses one does not wait for its deadline. */

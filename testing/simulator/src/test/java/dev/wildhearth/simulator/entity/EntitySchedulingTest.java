@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.PlayerPosition;
-import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.edit.BanClient;
@@ -293,24 +292,6 @@ class EntitySchedulingTest {
         cluster.servers.getNodes(Role.GATEWAY).forEach(ClusterNode::pauseProcess);
         cluster.runMillis(6000);
         assertThat(sightings.getLast().getFirst().ageMillis()).isBetween(4000, 5100);
-    }
-
-    @Test
-    void rejectsAnEditWhoseWorkerCannotKnowWhoIsNear() {
-        PlayerClient visitor = world.startVisitor(VISITOR_ID, 10);
-        script.saveEdit(ADMIN_ID, _ -> {});
-        var answers = new HashSet<String>();
-        for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
-            answers.add(script.runOnWorker(workerIndex, visitor, transaction -> {
-                        throw new RejectionException("playerCount="
-                                + transaction.listPlayersNear(createHint(10), 5).size());
-                    })
-                    .reason()
-                    .split(":", 2)[0]);
-        }
-        assertThat(answers)
-                .containsExactlyInAnyOrder(
-                        "playerCount=1", "players' positions are unknown this far from the edit's anchor");
     }
 
     private void assertCostsNothing() {
