@@ -21,10 +21,13 @@ import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Charges the machines and containers that one run has installed to {@link Quotas}, and refunds those that it removed.
@@ -109,7 +112,8 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
             }
         }
         if (payerId != NO_PAYER) {
-            originals.forEach(this::chargeInstallation);
+            var containerCounts = new HashMap<ResourceId, Map<Long, Long>>();
+            originals.forEach(original -> chargeInstallation(original, containerCounts));
         }
     }
 
@@ -154,7 +158,8 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
                 Math.ceilDiv(TICKS_PER_MINUTE, machine.schedule().periodTicks()));
     }
 
-    private void chargeInstallation(WorkingSet.UndoEntry original) {
+    /** {@code containerCounts} caches {@link #countContainersByOwner} by chunk. */
+    private void chargeInstallation(WorkingSet.UndoEntry original, Map<ResourceId, Map<Long, Long>> containerCounts) {
         var chunk = (Chunk) original.resource();
         if (original.inverse() instanceof SetMachine previous) {
             Machine machine = chunk.getMachine(previous.blockIndex());
@@ -164,7 +169,9 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
         } else if (original.inverse() instanceof SetContainer previous && hasNewOwner(chunk, previous)) {
             Container container = chunk.getContainer(previous.containerKey());
             if (container != null) {
-                chargeContainer(chunk, container.getSpec().ownerId());
+                chargeContainer(
+                        container.getSpec().ownerId(),
+                        containerCounts.computeIfAbsent(chunk.getId(), _ -> countContainersByOwner(chunk)));
             }
         }
     }
@@ -203,12 +210,18 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
         }
     }
 
-    private void chargeContainer(Chunk chunk, long ownerId) {
-        long containerCount = chunk.getContainers().int2ObjectEntrySet().stream()
-                .filter(entry -> !EntityTable.isEntityKey(entry.getIntKey())
-                        && entry.getValue().getSpec().ownerId() == ownerId)
-                .count();
-        requireQuota("chunkContainersPerOwner", containerCount, quotas.chunkContainersPerOwner());
+    private static Map<Long, Long> countContainersByOwner(Chunk chunk) {
+        return chunk.getContainers().int2ObjectEntrySet().stream()
+                .filter(entry -> !EntityTable.isEntityKey(entry.getIntKey()))
+                .collect(Collectors.groupingBy(
+                        entry -> entry.getValue().getSpec().ownerId(), Collectors.counting()));
+    }
+
+    private void chargeContainer(long ownerId, Map<Long, Long> chunkCountsByOwner) {
+        requireQuota(
+                "chunkContainersPerOwner",
+                chunkCountsByOwner.getOrDefault(ownerId, 0L),
+                quotas.chunkContainersPerOwner());
         if (ownerId == payerId) {
             requireQuota(
                     "playerContainers",

@@ -6,11 +6,9 @@ import dev.wildhearth.world.BlockDataTable;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.EntityTable;
-import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Mutation.Reversible;
 import dev.wildhearth.world.Mutation.SetContainer;
-import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.Mutation.SetSlot;
 import dev.wildhearth.world.Resource;
@@ -31,12 +29,6 @@ final class WorkingSet {
 
     /** Limit on mutations and their old values. An edit joins up to 1 MiB of others in a batch of at most 15 MiB. */
     static final int MAX_ENCODED_BYTES = 13 << 20;
-    /** Upper bound on the encoding of a mutation, not counting its variable-length fields. */
-    private static final int MAX_FIXED_MUTATION_BYTES = 32;
-
-    private static final int TYPICAL_MUTATION_BYTES = 8;
-    private static final int MAX_FIXED_ENTITY_BYTES = 48;
-    private static final int MAX_SEGMENT_BYTES = 12;
 
     /** An empty container is a small mutation, but occupies memory. */
     private static final int MAX_ADDED_BYTES = 16 << 20;
@@ -45,7 +37,7 @@ final class WorkingSet {
 
     record UndoEntry(Resource resource, Reversible inverse) {}
 
-    record Savepoint(int mutationCount, long deltaBytes, long encodedBytes, long addedBytes) {}
+    record Savepoint(int mutationCount, long deltaBytes, long logBytes, long encodedBytes, long addedBytes) {}
 
     final WorldSettings world;
     final Environment environment;
@@ -82,6 +74,7 @@ final class WorkingSet {
     private boolean hasLastBlocks;
 
     private long deltaBytes;
+    private long logBytes;
     private long encodedBytes;
     private long addedBytes;
     private boolean hasInstallations;
@@ -177,13 +170,17 @@ final class WorkingSet {
         if (ErasureEdit.isTombstone(resource) && !ErasureEdit.checkTombstoneWrite(resource, mutation)) {
             return;
         }
-        deltaBytes += MAX_FIXED_MUTATION_BYTES + computeVariableBytes(mutation);
+        // Block data has its own limits, so it counts only toward MAX_ENCODED_BYTES.
+        deltaBytes += mutation instanceof Mutation.SetBlockData
+                ? MutationSizes.MAX_FIXED_BYTES
+                : MutationSizes.computeMaxBytes(mutation);
+        logBytes += MutationSizes.estimateBytes(mutation);
         if (deltaBytes > MAX_DELTA_BYTES) {
             throw new RuleFaultException("edit is too large: maxDeltaBytes=" + MAX_DELTA_BYTES);
         }
         long previousContentBytes = resource.getContentBytes();
         Reversible inverse = resource.computeInverse(mutation);
-        encodedBytes += computeEncodedBytes(mutation) + computeEncodedBytes(inverse);
+        encodedBytes += MutationSizes.computeMaxBytes(mutation) + MutationSizes.computeMaxBytes(inverse);
         if (encodedBytes > MAX_ENCODED_BYTES) {
             throw new RuleFaultException("edit is too large: maxEncodedBytes=" + MAX_ENCODED_BYTES);
         }
@@ -285,12 +282,11 @@ final class WorkingSet {
             entities.reportMotions();
         }
         isClosed = true;
-        long logBytes = deltaBytes - (long) undoLog.size() * (MAX_FIXED_MUTATION_BYTES - TYPICAL_MUTATION_BYTES);
         return new ExecutionResult.Applied(changes, logBytes, addedBytes, machineOwnerId, output);
     }
 
     Savepoint createSavepoint() {
-        return new Savepoint(undoLog.size(), deltaBytes, encodedBytes, addedBytes);
+        return new Savepoint(undoLog.size(), deltaBytes, logBytes, encodedBytes, addedBytes);
     }
 
     /** Discards the mutations since {@code savepoint}. Declarations of created and destroyed items stay. */
@@ -305,6 +301,7 @@ final class WorkingSet {
             ResourceChange.revertLastMutation(changes, entry.resource());
         }
         deltaBytes = savepoint.deltaBytes();
+        logBytes = savepoint.logBytes();
         encodedBytes = savepoint.encodedBytes();
         addedBytes = savepoint.addedBytes();
     }
@@ -326,34 +323,5 @@ final class WorkingSet {
             missingResourceId = resourceId;
         }
         return new RejectionException("a resource is not loaded; the rule will be restarted");
-    }
-
-    /** Returns an upper bound. Unlike {@link #computeVariableBytes}, it includes block data. */
-    private static long computeEncodedBytes(Reversible mutation) {
-        return MAX_FIXED_MUTATION_BYTES
-                + (mutation instanceof Mutation.SetBlockData set
-                        ? 3L * set.key().length() + set.value().length
-                        : computeVariableBytes(mutation));
-    }
-
-    private static long computeVariableBytes(Reversible mutation) {
-        return switch (mutation) {
-            case SetCustomData set -> 3L * set.key().length() + set.value().length;
-            case SetMachine set ->
-                set.machine()
-                        .map(machine -> 3L * machine.label().length() + machine.configuration().length)
-                        .orElse(0L);
-            case Mutation.SetEntityData set -> 3L * set.key().length() + set.value().length;
-            case Mutation.SetEntity set ->
-                set.entity()
-                        .map(entity -> MAX_FIXED_ENTITY_BYTES + computeMotionBytes(entity.motion()))
-                        .orElse(0L);
-            case Mutation.SetEntityMotion set -> computeMotionBytes(set.motion());
-            default -> 0;
-        };
-    }
-
-    private static long computeMotionBytes(Motion motion) {
-        return (long) MAX_SEGMENT_BYTES * motion.segments().size();
     }
 }

@@ -10,12 +10,16 @@ import dev.wildhearth.world.Mutation.SetEntityStepTick;
 import dev.wildhearth.world.Mutation.SetEntityVersion;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +49,43 @@ public final class EntityTable {
     /** The stored form. */
     record Contents(List<SetEntity> entities, List<SetEntityData> data, List<SetEntityDeparture> departures) {}
 
+    private record DepartureKey(long tick, long entityId) {
+        static final Comparator<DepartureKey> ORDER =
+                Comparator.comparingLong(DepartureKey::tick).thenComparingLong(DepartureKey::entityId);
+    }
+
+    /** Counts the entities whose motions end beyond the chunks that are adjacent to {@code chunkId}. */
+    private static final class TravelerCounter {
+        private final ResourceId chunkId;
+        private int count;
+
+        TravelerCounter(ResourceId chunkId) {
+            this.chunkId = chunkId;
+        }
+
+        void addEntity(@Nullable EntityState entity, int increment) {
+            if (entity != null) {
+                ResourceId endId = entity.motion().computeEnd().getChunkId();
+                if (Math.abs(endId.getChunkX() - chunkId.getChunkX()) > 1
+                        || Math.abs(endId.getChunkZ() - chunkId.getChunkZ()) > 1) {
+                    count += increment;
+                }
+            }
+        }
+    }
+
     private final SortedIntMap<EntityState> entitiesByKey = new SortedIntMap<>();
     private final BlockDataTable data = new BlockDataTable();
     private final Long2ObjectSortedMap<Departure> departuresById = new Long2ObjectAVLTreeMap<>();
+
+    /** The keys of the entities that do not have their preferred key, by id. Allocated with the first one. */
+    private @Nullable Long2IntMap displacedKeysById;
+
+    /** An index of {@link #departuresById}. Only the readers of expired departures allocate it. */
+    private @Nullable NavigableSet<DepartureKey> departuresByTick;
+
+    /** Allocated by the first {@link #hasTraveler}, and then kept up to date. */
+    private @Nullable TravelerCounter travelers;
 
     EntityTable() {}
 
@@ -76,15 +114,24 @@ public final class EntityTable {
         if (preferred != null && preferred.id() == entityId) {
             return preferredKey;
         }
-        for (Int2ObjectMap.Entry<EntityState> entry : asMap().int2ObjectEntrySet()) {
-            if (entry.getValue().id() == entityId) {
-                return entry.getIntKey();
-            }
-        }
-        return NO_KEY;
+        return displacedKeysById == null ? NO_KEY : displacedKeysById.getOrDefault(entityId, NO_KEY);
     }
 
-    /** Returns an unused key that fails {@code isReserved}. It follows from the id, so {@link #findKey} seldom searches. */
+    /** Returns whether some motion ends beyond the chunks that are adjacent to {@code chunkId}, which has this table. */
+    public boolean hasTraveler(ResourceId chunkId) {
+        if (size() == 0) {
+            return false;
+        }
+        if (travelers == null) {
+            travelers = new TravelerCounter(chunkId);
+            for (EntityState entity : asMap().values()) {
+                travelers.addEntity(entity, 1);
+            }
+        }
+        return travelers.count > 0;
+    }
+
+    /** Returns an unused key that fails {@code isReserved}. It follows from the id, so few keys need an index. */
     public int selectFreeKey(long entityId, IntPredicate isReserved) {
         int key = computePreferredKey(entityId);
         while (get(key) != null || isReserved.test(key)) {
@@ -109,9 +156,17 @@ public final class EntityTable {
 
     /** Returns the entities whose departures precede {@code tick}, by ascending id. */
     public long[] listDeparturesBefore(long tick) {
-        return departuresById.long2ObjectEntrySet().stream()
-                .filter(entry -> entry.getValue().tick() < tick)
-                .mapToLong(Long2ObjectMap.Entry::getLongKey)
+        if (departuresById.isEmpty()) {
+            return new long[0];
+        }
+        if (departuresByTick == null) {
+            var index = new TreeSet<>(DepartureKey.ORDER);
+            departuresById.forEach((id, departure) -> index.add(new DepartureKey(departure.tick(), id)));
+            departuresByTick = index;
+        }
+        return departuresByTick.headSet(new DepartureKey(tick, Long.MIN_VALUE)).stream()
+                .mapToLong(DepartureKey::entityId)
+                .sorted()
                 .toArray();
     }
 
@@ -147,7 +202,7 @@ public final class EntityTable {
     int applyMutation(Mutation.OfEntity mutation) {
         return switch (mutation) {
             case SetEntity(int key, Optional<EntityState> entity) ->
-                computeGrowth(entitiesByKey.put(key, entity.orElse(null)), entity, ENTITY_BYTES);
+                computeGrowth(putEntity(key, entity.orElse(null)), entity, ENTITY_BYTES);
             case SetEntityMotion(int key, Motion motion) -> updateEntity(key, entity -> entity.withMotion(motion));
             case SetEntityStepTick(int key, long tick) -> updateEntity(key, entity -> entity.withLastStepTick(tick));
             case SetEntityVersion(int key, long entityId, long version) ->
@@ -155,12 +210,7 @@ public final class EntityTable {
             case SetEntityData set ->
                 data.applyChange(new Mutation.SetBlockData(set.entityKey(), set.key(), set.value()));
             case SetEntityDeparture(long entityId, Optional<Departure> departure) ->
-                computeGrowth(
-                        departure.isEmpty()
-                                ? departuresById.remove(entityId)
-                                : departuresById.put(entityId, departure.get()),
-                        departure,
-                        Resource.ENTRY_OVERHEAD_BYTES);
+                computeGrowth(putDeparture(entityId, departure.orElse(null)), departure, Resource.ENTRY_OVERHEAD_BYTES);
         };
     }
 
@@ -190,9 +240,39 @@ public final class EntityTable {
     private int updateEntity(int key, UnaryOperator<EntityState> update) {
         EntityState entity = get(key);
         if (entity != null) {
-            entitiesByKey.put(key, update.apply(entity));
+            putEntity(key, update.apply(entity));
         }
         return 0;
+    }
+
+    /** Removes the entity of {@code key} if {@code entity} is null. Returns the previous entity. */
+    private @Nullable EntityState putEntity(int key, @Nullable EntityState entity) {
+        EntityState previous = entitiesByKey.put(key, entity);
+        if (previous != null && displacedKeysById != null) {
+            displacedKeysById.remove(previous.id(), key);
+        }
+        if (entity != null && key != computePreferredKey(entity.id())) {
+            displacedKeysById = displacedKeysById == null ? new Long2IntOpenHashMap(2) : displacedKeysById;
+            displacedKeysById.put(entity.id(), key);
+        }
+        if (travelers != null) {
+            travelers.addEntity(previous, -1);
+            travelers.addEntity(entity, 1);
+        }
+        return previous;
+    }
+
+    /** Removes the departure of {@code entityId} if {@code departure} is null. Returns the previous departure. */
+    private @Nullable Departure putDeparture(long entityId, @Nullable Departure departure) {
+        Departure previous =
+                departure == null ? departuresById.remove(entityId) : departuresById.put(entityId, departure);
+        if (departuresByTick != null && previous != null) {
+            departuresByTick.remove(new DepartureKey(previous.tick(), entityId));
+        }
+        if (departuresByTick != null && departure != null) {
+            departuresByTick.add(new DepartureKey(departure.tick(), entityId));
+        }
+        return previous;
     }
 
     private static int computeGrowth(@Nullable Object previousValue, Optional<?> value, int entryBytes) {

@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +99,48 @@ class EntityTableTest {
         chunk.apply(new Mutation.SetEntity(key, Optional.empty()));
         assertThat(chunk.getEntities().findKey(CART.id())).isEqualTo(otherKey).isNotEqualTo(key);
         assertThat(chunk.getEntities().findKey(5)).isEqualTo(EntityTable.NO_KEY);
+    }
+
+    @Test
+    void indexesMatchScansAfterRandomMutations() {
+        var random = new SplittableRandom(1);
+        var departureTicksById = new TreeMap<Long, Long>();
+        for (int count = 0; count < 5000; count++) {
+            long entityId = 1 + random.nextInt(4);
+            int entityKey = chunk.getEntities().findKey(entityId);
+            Motion motion = Motion.ofRest(EntityPosition.ofBlock(BlockPosition.ofBlockIndex(
+                    ResourceId.ofChunk(CHUNK_ID.getChunkX() + random.nextInt(3), CHUNK_ID.getChunkZ()), 0)));
+            if (entityKey == EntityTable.NO_KEY) {
+                int freeKey = chunk.getEntities().selectFreeKey(entityId, _ -> random.nextBoolean());
+                chunk.apply(
+                        new Mutation.SetEntity(freeKey, Optional.of(new EntityState(entityId, 1, 0, 0, 0, 1, motion))));
+            } else {
+                chunk.apply(
+                        random.nextBoolean()
+                                ? new Mutation.SetEntityMotion(entityKey, motion)
+                                : new Mutation.SetEntity(entityKey, Optional.empty()));
+            }
+            Optional<EntityTable.Departure> departure = Optional.of(
+                            new EntityTable.Departure(CHUNK_ID, random.nextInt(9)))
+                    .filter(_ -> random.nextBoolean());
+            chunk.apply(new Mutation.SetEntityDeparture(entityId, departure));
+            departureTicksById.compute(
+                    entityId,
+                    (_, _) -> departure.map(EntityTable.Departure::tick).orElse(null));
+
+            EntityTable table = chunk.getEntities();
+            table.asMap()
+                    .forEach((storedKey, entity) ->
+                            assertThat(table.findKey(entity.id())).isEqualTo(storedKey));
+            assertThat(table.hasTraveler(CHUNK_ID))
+                    .isEqualTo(table.asMap().values().stream()
+                            .anyMatch(entity ->
+                                    entity.motion().start().getChunkId().getChunkX() > CHUNK_ID.getChunkX() + 1));
+            assertThat(Arrays.stream(table.listDeparturesBefore(4)).boxed().toList())
+                    .isEqualTo(departureTicksById.keySet().stream()
+                            .filter(id -> departureTicksById.get(id) < 4)
+                            .toList());
+        }
     }
 
     private ResourceDelta applyMutations(List<Mutation.Reversible> changes) {

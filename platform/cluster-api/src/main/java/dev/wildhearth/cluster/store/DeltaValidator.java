@@ -6,7 +6,9 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
 /** Decides whether a delta fits a resource before anything changes, so that a conflict leaves no partial edit. */
 public final class DeltaValidator {
@@ -17,18 +19,18 @@ public final class DeltaValidator {
         if (delta.version() != resource.getVersion() + 1) {
             return false;
         }
-        List<Mutation> mutations = delta.mutations();
         long lastSequenceNumber = resource instanceof PlayerRecord player ? player.getLastSequenceNumber() : 0;
-        boolean hasChangedContainer = false;
-        for (int index = 0; index < mutations.size(); index++) {
-            Mutation mutation = mutations.get(index);
-            hasChangedContainer |= mutation instanceof Mutation.SetContainer;
-            if (mutation instanceof Mutation.SetSlot slot
-                    && slot.slotIndex()
-                            >= countSlots(resource, slot.containerKey(), mutations, hasChangedContainer ? index : 0)) {
+        // By container key, for the containers that the delta has set so far. A removed one has 0 slots.
+        Int2IntMap changedSlotCounts = Int2IntMaps.EMPTY_MAP;
+        for (Mutation mutation : delta.mutations()) {
+            if (mutation instanceof Mutation.SetContainer change) {
+                changedSlotCounts = changedSlotCounts.isEmpty() ? new Int2IntOpenHashMap(2) : changedSlotCounts;
+                changedSlotCounts.put(change.containerKey(), (int)
+                        change.spec().map(ContainerSpec::slotCount).orElse(0));
+            } else if (mutation instanceof Mutation.SetSlot slot
+                    && slot.slotIndex() >= countSlots(resource, slot.containerKey(), changedSlotCounts)) {
                 return false;
-            }
-            if (mutation instanceof Mutation.RecordOutcome outcome
+            } else if (mutation instanceof Mutation.RecordOutcome outcome
                     && outcome.sequenceNumber() != ++lastSequenceNumber) {
                 return false;
             }
@@ -36,12 +38,10 @@ public final class DeltaValidator {
         return true;
     }
 
-    /** Returns the slot count of a container after the first {@code mutationCount} mutations, or 0 if it is absent. */
-    private static int countSlots(Resource resource, int containerKey, List<Mutation> mutations, int mutationCount) {
-        for (int index = mutationCount - 1; index >= 0; index--) {
-            if (mutations.get(index) instanceof Mutation.SetContainer change && change.containerKey() == containerKey) {
-                return change.spec().map(ContainerSpec::slotCount).orElse(0);
-            }
+    /** Returns 0 if the container is absent. */
+    private static int countSlots(Resource resource, int containerKey, Int2IntMap changedSlotCounts) {
+        if (changedSlotCounts.containsKey(containerKey)) {
+            return changedSlotCounts.get(containerKey);
         }
         Container container = resource.getContainer(containerKey);
         return container == null ? 0 : container.getSpec().slotCount();

@@ -2,7 +2,6 @@ package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
-import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
@@ -39,12 +38,7 @@ public interface MachineIndex {
                 return Optional.empty();
             }
             ResourceId chunkId = chunk.getId();
-            boolean hasTraveler = false;
-            for (EntityState entity : chunk.getEntities().asMap().values()) {
-                ResourceId endId = entity.motion().computeEnd().getChunkId();
-                hasTraveler |= Math.abs(endId.getChunkX() - chunkId.getChunkX()) > 1
-                        || Math.abs(endId.getChunkZ() - chunkId.getChunkZ()) > 1;
-            }
+            boolean hasTraveler = chunk.getEntities().hasTraveler(chunkId);
             return Optional.of(new Entry(chunkId, ENTITIES_INDEX, new Machine.Schedule(2, hasTraveler ? 1 : 0)));
         }
 

@@ -98,6 +98,7 @@ final class Checkpoint {
             terrainEntries.add(entry);
         }
         if ((entry.dirtyParts & CacheEntry.MACHINES) != 0) {
+            partition.machines.refreshListing(entry.getId());
             addRow(Table.MACHINES, entry, PartitionMachines.encodeRow((Chunk) entry.getResource()));
         }
         if (deltas.isPresent()) {

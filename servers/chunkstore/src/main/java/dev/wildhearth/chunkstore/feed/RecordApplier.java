@@ -18,6 +18,7 @@ import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.DeltaOutline;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
@@ -146,20 +147,25 @@ public final class RecordApplier {
         long previousContentBytes = resource.getContentBytes();
         Optional<MachineIndex.Entry> previousUpdates =
                 resource instanceof Chunk chunk ? MachineIndex.Entry.ofBlockUpdates(chunk) : Optional.empty();
+        Optional<MachineIndex.Entry> previousEntities =
+                resource instanceof Chunk chunk ? MachineIndex.Entry.ofEntities(chunk) : Optional.empty();
+        boolean changesSchedule = false;
+        boolean setsContainer = false;
+        for (Mutation mutation : delta.mutations()) {
+            changesSchedule |= mutation instanceof Mutation.SetMachine set
+                    && resource instanceof Chunk chunk
+                    && !set.machine()
+                            .map(Machine::schedule)
+                            .equals(Optional.ofNullable(chunk.getMachine(set.blockIndex()))
+                                    .map(Machine::schedule));
+            setsContainer |= mutation instanceof Mutation.SetContainer;
+        }
         entry.applyDelta(outline, delta);
         if (resource instanceof Chunk chunk && chunk.hasTerrain()) {
             // The delta has replaced the blocks.
             compactor.moveTerrain(chunk, entry);
             entry.isTerrainComputed = false;
             growthBytes += entry.getTerrain().length;
-        }
-        boolean setsMachine = false;
-        boolean setsEntity = false;
-        boolean setsContainer = false;
-        for (Mutation mutation : delta.mutations()) {
-            setsMachine |= mutation instanceof Mutation.SetMachine;
-            setsEntity |= MachineIndex.Entry.affectsEntities(mutation);
-            setsContainer |= mutation instanceof Mutation.SetContainer;
         }
         if (setsContainer) {
             // Only a container can grow a resource by far more than the bytes of its delta.
@@ -170,8 +176,10 @@ public final class RecordApplier {
         }
         if (resource instanceof Chunk chunk) {
             compactor.checkChunk(chunk);
-            boolean changesMachines = setsMachine || !previousUpdates.equals(MachineIndex.Entry.ofBlockUpdates(chunk));
-            if ((changesMachines || setsEntity) && entry.partition.machines.updateChunk(chunk)) {
+            boolean changesMachines =
+                    changesSchedule || !previousUpdates.equals(MachineIndex.Entry.ofBlockUpdates(chunk));
+            if (changesMachines || !previousEntities.equals(MachineIndex.Entry.ofEntities(chunk))) {
+                entry.partition.machines.markChunkChanged(chunk);
                 entry.dirtyParts |= CacheEntry.MACHINES;
                 reads.publishAreaChange(entry.partition, AreaId.ofChunk(entry.getId()), !changesMachines);
             }

@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,12 @@ public final class PartitionMachines {
 
     /** By chunk id: the digest, then each entry's block index and schedule. As objects they would be most of a store's heap. */
     private final Long2ObjectOpenHashMap<long[]> listingsByChunk = new Long2ObjectOpenHashMap<>();
+
+    /**
+     * By chunk id: the chunks whose listings are outdated. A listing is rebuilt only for a reader or a checkpoint, so a delta
+     * does not cost time in proportion to its chunk's machines.
+     */
+    private final Long2ObjectOpenHashMap<Chunk> changedChunksById = new Long2ObjectOpenHashMap<>();
 
     /** Every worker asks for the areas after a restart, and each listing would visit all machines. */
     private long @Nullable [] cachedAreas;
@@ -46,22 +51,31 @@ public final class PartitionMachines {
         cachedAreas = null;
     }
 
-    /** Indexes the machines of {@code chunk}, and returns whether the index changed. */
-    public boolean updateChunk(Chunk chunk) {
-        long key = chunk.getId().value();
+    /** Retains {@code chunk} until {@link #refreshListing}. The caller repeats this call after each change of its entries. */
+    public void markChunkChanged(Chunk chunk) {
+        changedChunksById.put(chunk.getId().value(), chunk);
+    }
+
+    /** Rebuilds the listing of {@code chunkId} if it is outdated. */
+    public void refreshListing(ResourceId chunkId) {
+        long key = chunkId.value();
+        Chunk chunk = changedChunksById.remove(key);
+        if (chunk == null) {
+            return;
+        }
         List<MachineIndex.Entry> entries = listEntries(chunk);
         long[] listing = entries.isEmpty() ? null : packListing(entries);
         long[] previous = listing == null ? listingsByChunk.remove(key) : listingsByChunk.put(key, listing);
         if ((previous == null) != entries.isEmpty()) {
             cachedAreas = null;
         }
-        return !Arrays.equals(listing, previous);
     }
 
     public MachineIndex.Listing listMachines(AreaId areaId, List<MachineIndex.KnownChunk> knownChunks) {
         var changedChunks = new ArrayList<MachineIndex.ChunkListing>();
         var knownDigests = new HashMap<ResourceId, Long>();
         for (MachineIndex.KnownChunk known : knownChunks) {
+            refreshListing(known.chunkId());
             knownDigests.put(known.chunkId(), known.digest());
             if (!listingsByChunk.containsKey(known.chunkId().value())) {
                 changedChunks.add(new MachineIndex.ChunkListing(known.chunkId(), 0, List.of()));
@@ -71,6 +85,7 @@ public final class PartitionMachines {
         long endKey = new AreaId(areaId.mortonCode() + 1).getFirstChunk().value();
         for (long key = areaId.getFirstChunk().value(); key < endKey; key++) {
             var chunkId = new ResourceId(key);
+            refreshListing(chunkId);
             long[] listing = chunkId.isChunk() ? listingsByChunk.get(key) : null;
             if (listing != null && !Long.valueOf(listing[0]).equals(knownDigests.get(chunkId))) {
                 if (machineCount >= MAX_LISTED_MACHINE_COUNT) {
@@ -86,6 +101,9 @@ public final class PartitionMachines {
 
     /** Returns the Morton codes of the areas that have machines. The caller must not modify them. */
     public long[] listAreas() {
+        for (long key : changedChunksById.keySet().toLongArray()) {
+            refreshListing(new ResourceId(key));
+        }
         if (cachedAreas == null) {
             cachedAreas = listingsByChunk
                     .keySet()

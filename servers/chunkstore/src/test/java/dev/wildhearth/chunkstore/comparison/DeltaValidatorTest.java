@@ -13,8 +13,11 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,37 @@ class DeltaValidatorTest {
             }
         }
         assertThat(appliedCount).isBetween(5000, 15_000);
+    }
+
+    @Test
+    void readsEachMutationOnce() {
+        var mutations = new ArrayList<Mutation>();
+        for (int key = 0; key < 200; key++) {
+            mutations.add(new Mutation.SetContainer(key, Optional.of(new ContainerSpec(1, 64, 0))));
+        }
+        for (int key = 0; key < 200; key++) {
+            mutations.add(new Mutation.SetSlot(key, 0, ItemStack.of(1, 1)));
+        }
+        var readCount = new AtomicInteger();
+        var countingList = new AbstractList<Mutation>() {
+            @Override
+            public Mutation get(int index) {
+                readCount.incrementAndGet();
+                return mutations.get(index);
+            }
+
+            @Override
+            public int size() {
+                return mutations.size();
+            }
+        };
+        ResourceId chunkId = ResourceId.ofChunk(0, 0);
+        var delta =
+                new ResourceDelta(chunkId, 1, new FencingToken(1), new ResourceDelta.Cause(1, 0, 0, 1), countingList);
+
+        assertThat(DeltaValidator.canApply(Resource.createInitial(chunkId), delta))
+                .isTrue();
+        assertThat(readCount).hasValue(mutations.size());
     }
 
     private static Mutation createMutation(RandomGenerator random, long lastSequenceNumber) {

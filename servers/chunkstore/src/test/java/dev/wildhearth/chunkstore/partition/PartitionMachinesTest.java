@@ -41,7 +41,7 @@ class PartitionMachinesTest {
         var chunk = (Chunk) Resource.createInitial(ResourceId.ofChunk(chunkX, 0));
         IntStream.range(0, machineCount)
                 .forEach(blockIndex -> chunk.apply(new Mutation.SetMachine(blockIndex, Optional.of(MACHINE))));
-        assertThat(machines.updateChunk(chunk)).isTrue();
+        machines.markChunkChanged(chunk);
     }
 
     private int countListedMachines() {
