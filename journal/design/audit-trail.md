@@ -18,6 +18,21 @@ Each block names the key of its predecessor, and the header names the last. Bloc
 never replayed, and their loss is neither visible nor repaired. A bulk load sets a position that no replay may cross. Linked blocks
 that damage removes are fetched again from a peer.
 
+## Steps that change records
+
+Only a step's deltas of chunks went to the machine chain, so a scoreboard machine evicted players' edits ([store-38](../bugs/store-38.md)).
+Copies compare their chains, so the split must follow from a delta's bytes alone, in every release. These were compared by reasoning:
+
+- A new rule in the stores would split one record differently in a mixed cluster, and a store cannot tell at which position the version rose.
+- All such deltas in the machine chain: one mob's hit would later leave a gap in its victim's record, at which an undo of older edits stops.
+- Chosen: the worker marks a delta for the machine chain (format 3, three more bytes), once steps have used an eighth of the bytes of its players' edits.
+  Light use keeps whole histories, and heavy use shortens the players' retention by at most a ninth.
+
+A search of a player's or named record now reads both chains. Only the undo's journal, which no step writes, still needs one.
+
+A third chain for steps without an owner would protect a thief's conveyor steps from the thief's water. It was not built: the thief's own
+entities may write more than an area's water (200 against 128 KiB/s), so the bound would not improve.
+
 ## Retention
 
 Segments were cut by their own size and deleted in the order of their first block. A quiet partition had one segment, which was the

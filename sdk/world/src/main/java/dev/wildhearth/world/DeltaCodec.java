@@ -5,6 +5,7 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.Tag;
+import dev.wildhearth.codec.VersionGate;
 import java.util.ArrayList;
 
 /**
@@ -12,7 +13,8 @@ import java.util.ArrayList;
  * {@link MutationCodec}.
  *
  * <p>Format 1, which release 0.1.0 wrote, has no machine owner and no old values, and is still used for a delta without
- * either. Format 2 has {@link #FORMAT_2_MARKER} and those two fields before the delta count.
+ * either. Format 2 has {@link #FORMAT_2_MARKER} and those two fields before the delta count. Format 3 precedes
+ * either with a marker and two empty fields, which format 2 never has. It tells a store to keep the delta in the machine chain.
  */
 final class DeltaCodec implements Codec<ResourceDelta> {
     /** No edit with a delta has this delta count. */
@@ -37,7 +39,18 @@ final class DeltaCodec implements Codec<ResourceDelta> {
 
     @Override
     public void write(ByteWriter writer, ResourceDelta delta) {
-        writeHeader(writer, delta.resourceId(), delta.version(), delta.token(), delta.cause(), delta.oldValues());
+        writeDelta(writer, delta, false);
+    }
+
+    static void writeDelta(ByteWriter writer, ResourceDelta delta, boolean isFormat3) {
+        writeHeader(
+                writer,
+                delta.resourceId(),
+                delta.version(),
+                delta.token(),
+                delta.cause(),
+                delta.oldValues(),
+                isFormat3);
         writer.writeInt(delta.mutations().size());
         for (Mutation mutation : delta.mutations()) {
             switch (mutation) {
@@ -57,19 +70,29 @@ final class DeltaCodec implements Codec<ResourceDelta> {
             long version,
             FencingToken token,
             ResourceDelta.Cause cause,
-            byte[] oldValues) {
+            byte[] oldValues,
+            boolean isFormat3) {
         writer.writeLong(id.value());
         writer.writeLong(version);
         writer.writeLong(token.value());
         writer.writeLong(cause.playerId());
         writer.writeLong(cause.sequenceNumber());
         writer.writeInt(cause.ruleId());
+        if (isFormat3) {
+            VersionGate.requireVersion(
+                    ResourceDelta.MACHINE_CHAIN_CLUSTER_VERSION, "deltas of records in the machine chain");
+            writeFormat2Fields(writer, 0, OldValues.NONE);
+        }
         if (cause.machineOwnerId() != 0 || oldValues.length > 0) {
-            writer.writeInt(FORMAT_2_MARKER);
-            writer.writeLong(cause.machineOwnerId());
-            writer.writeBytes(oldValues);
+            writeFormat2Fields(writer, cause.machineOwnerId(), oldValues);
         }
         writer.writeInt(cause.deltaCount());
+    }
+
+    private static void writeFormat2Fields(ByteWriter writer, long machineOwnerId, byte[] oldValues) {
+        writer.writeInt(FORMAT_2_MARKER);
+        writer.writeLong(machineOwnerId);
+        writer.writeBytes(oldValues);
     }
 
     @Override
@@ -83,7 +106,7 @@ final class DeltaCodec implements Codec<ResourceDelta> {
         int deltaCount = reader.readInt();
         long machineOwnerId = 0;
         byte[] oldValues = OldValues.NONE;
-        if (deltaCount == FORMAT_2_MARKER) {
+        while (deltaCount == FORMAT_2_MARKER && machineOwnerId == 0 && oldValues.length == 0) {
             machineOwnerId = reader.readLong();
             oldValues = reader.readBytes();
             deltaCount = reader.readInt();

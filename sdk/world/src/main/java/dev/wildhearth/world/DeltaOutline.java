@@ -16,7 +16,7 @@ public final class DeltaOutline {
     private final int startOffset;
     private final long resourceId;
     private final long version;
-    private final boolean isMachineStep;
+    private final boolean isInMachineChain;
     private final int mutationOffset;
     private final int endOffset;
 
@@ -45,13 +45,19 @@ public final class DeltaOutline {
         long playerId = reader.readLong();
         reader.readLong();
         int ruleId = reader.readInt();
-        isMachineStep = ResourceDelta.Cause.isMachineStep(playerId, ruleId);
+        boolean isFormat3 = false;
         isSimple = ruleId != ResourceDelta.Cause.ERASURE_RULE_ID;
-        if (reader.readInt() == DeltaCodec.FORMAT_2_MARKER) {
-            reader.readLong();
-            reader.skipBytes(reader.readLength());
-            reader.readInt();
+        boolean hasFormat2Fields = false;
+        while (reader.readInt() == DeltaCodec.FORMAT_2_MARKER && !hasFormat2Fields) {
+            long machineOwnerId = reader.readLong();
+            int oldValueBytes = reader.readLength();
+            reader.skipBytes(oldValueBytes);
+            hasFormat2Fields = machineOwnerId != 0 || oldValueBytes > 0;
+            isFormat3 |= !hasFormat2Fields;
         }
+        isInMachineChain = isFormat3
+                || (ResourceDelta.Cause.isMachineStep(playerId, ruleId)
+                        && getResourceId().isChunk());
         mutationOffset = reader.getOffset();
         for (int count = reader.readLength(); count > 0; count--) {
             readMutation(reader);
@@ -98,9 +104,12 @@ public final class DeltaOutline {
         return version;
     }
 
-    /** See {@link ResourceDelta.Cause#isMachineStep}. */
-    public boolean isMachineStep() {
-        return isMachineStep;
+    /**
+     * Returns whether the audit trail keeps the delta with the machine steps, and not with the players' edits. That holds for
+     * a step's change of a chunk, and after {@link ResourceDelta#writeForMachineChain}.
+     */
+    public boolean isInMachineChain() {
+        return isInMachineChain;
     }
 
     /**

@@ -24,7 +24,7 @@ public final class EncodedMutations {
     /** Writes a delta that has the mutations in a range of {@code bytes}, and no token, cause or old values. */
     public static void writeDelta(
             ByteWriter writer, ResourceId id, long version, byte[] bytes, int offset, int length) {
-        DeltaCodec.writeHeader(writer, id, version, NO_TOKEN, NO_CAUSE, OldValues.NONE);
+        DeltaCodec.writeHeader(writer, id, version, NO_TOKEN, NO_CAUSE, OldValues.NONE, false);
         writer.writeRaw(bytes, offset, length);
     }
 }

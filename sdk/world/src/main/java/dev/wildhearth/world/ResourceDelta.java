@@ -1,5 +1,6 @@
 package dev.wildhearth.world;
 
+import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,9 @@ public record ResourceDelta(
         List<Mutation> mutations,
         byte[] oldValues) {
     public static final Codec<ResourceDelta> CODEC = new DeltaCodec();
+
+    /** The cluster version of {@link #writeForMachineChain}. */
+    public static final int MACHINE_CHAIN_CLUSTER_VERSION = 3;
 
     /**
      * Identifies the edit, for the audit trail. All deltas of an edit have the same cause and log position.
@@ -75,6 +79,11 @@ public record ResourceDelta(
     public ResourceDelta(
             ResourceId resourceId, long version, FencingToken token, Cause cause, List<Mutation> mutations) {
         this(resourceId, version, token, cause, mutations, OldValues.NONE);
+    }
+
+    /** Writes an encoding that {@link #CODEC} reads as this delta, and for which {@link DeltaOutline#isInMachineChain} holds. */
+    public void writeForMachineChain(ByteWriter writer) {
+        DeltaCodec.writeDelta(writer, this, true);
     }
 
     /** Returns the new blocks of a chunk that an import has changed. */

@@ -43,6 +43,18 @@ class DirectEncodingTest {
         }
     }
 
+    @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
+    void encodingForMachineChainHasTheSameDelta(@ForAll long seed) {
+        ResourceDelta delta = createDelta(new SplittableRandom(seed));
+        var writer = new ByteWriter();
+        delta.writeForMachineChain(writer);
+
+        assertThat(DeltaOutline.readAll(writer.toByteArray())).singleElement().satisfies(outline -> {
+            assertThat(outline.isInMachineChain()).isTrue();
+            assertThat(ResourceDelta.CODEC.encode(outline.decodeDelta())).isEqualTo(ResourceDelta.CODEC.encode(delta));
+        });
+    }
+
     @Property(tries = 3000, seed = "1", shrinking = ShrinkingMode.OFF)
     void outlineAcceptsSameMutationsAsDerivedCodec(@ForAll long seed) {
         var random = new SplittableRandom(seed);
@@ -121,7 +133,8 @@ class DirectEncodingTest {
                 .isEqualTo(MUTATIONS_CODEC.encode(delta.mutations()));
         assertThat(outline.getResourceId()).isEqualTo(delta.resourceId());
         assertThat(outline.getVersion()).isEqualTo(delta.version());
-        assertThat(outline.isMachineStep()).isEqualTo(delta.cause().isMachineStep());
+        assertThat(outline.isInMachineChain())
+                .isEqualTo(delta.cause().isMachineStep() && delta.resourceId().isChunk());
         assertThat(outline.getBlockCount())
                 .isEqualTo(listMutations(delta, Mutation.SetBlock.class).size());
         assertThat(outline.setsCustomData())

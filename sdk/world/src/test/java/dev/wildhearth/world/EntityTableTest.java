@@ -106,7 +106,7 @@ class EntityTableTest {
         var random = new SplittableRandom(1);
         var departureTicksById = new TreeMap<Long, Long>();
         for (int count = 0; count < 5000; count++) {
-            long entityId = 1 + random.nextInt(4);
+            long entityId = 1L + random.nextInt(4);
             int entityKey = chunk.getEntities().findKey(entityId);
             Motion motion = Motion.ofRest(EntityPosition.ofBlock(BlockPosition.ofBlockIndex(
                     ResourceId.ofChunk(CHUNK_ID.getChunkX() + random.nextInt(3), CHUNK_ID.getChunkZ()), 0)));

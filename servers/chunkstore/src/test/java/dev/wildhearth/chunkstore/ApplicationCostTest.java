@@ -40,7 +40,7 @@ class ApplicationCostTest {
     private static final byte[] VALUE = new byte[40];
 
     /** {@code factory} returns a legal mutation for each index below the resource's size, in ascending order. */
-    private record Sample(ResourceId resourceId, IntFunction<Mutation> factory) {
+    record Sample(ResourceId resourceId, IntFunction<Mutation> factory) {
         Class<?> getType() {
             return factory.apply(0).getClass();
         }

@@ -10,6 +10,7 @@ import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.worker.machine.StepContext;
+import dev.wildhearth.worker.machine.StepLimiter;
 import dev.wildhearth.worker.player.PlayerService;
 import dev.wildhearth.worker.routing.ChunkLookahead;
 import dev.wildhearth.worker.routing.EditRouter;
@@ -74,7 +75,7 @@ final class WorkerSession implements SliceListener {
         router = new EditRouter(worker.nodeId(), worker.loop(), worker.placement(), leases, load);
         lookahead = new ChunkLookahead(worker.world(), leases, router);
         players = new PlayerService(worker, scheduler, pipeline, rules, router, lookahead, largeEdits);
-        stepContext = new StepContext(leases, scheduler, rules, pipeline);
+        stepContext = new StepContext(leases, scheduler, rules, pipeline, new StepLimiter(worker));
     }
 
     /** Returns whether the session has no unique item ids left, so that it runs no edit, and has committed all others. */
@@ -100,6 +101,7 @@ final class WorkerSession implements SliceListener {
         long nowNanos = worker.loop().getMonotonicNanos();
         isOverloaded |= scheduler.getQueueDelayNanos() > QueueDelay.TARGET_NANOS / 2;
         lookahead.onTick();
+        stepContext.limiter().runTick(nowNanos);
         try {
             players.scheduleDeferredRequests();
             scheduler.checkDeadlines(nowNanos);
@@ -129,6 +131,7 @@ final class WorkerSession implements SliceListener {
         scheduler.abortEdits();
         pipeline.abortBatches();
         players.abortRequests();
+        stepContext.limiter().close();
     }
 
     @Override

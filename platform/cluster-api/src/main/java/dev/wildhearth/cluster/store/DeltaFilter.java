@@ -5,6 +5,7 @@ import dev.wildhearth.world.EntityMutations;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
+import dev.wildhearth.world.undo.JournalEntry;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -44,9 +45,9 @@ public record DeltaFilter(
                 newResourceIds.stream().mapToLong(ResourceId::value).sorted().toArray());
     }
 
-    /** Returns whether a change to a chunk can match. */
-    public boolean includesChunks() {
-        return resourceIds.length == 0 || hasEntities() || streamResourceIds().anyMatch(ResourceId::isChunk);
+    /** Returns whether a step's change can match. Only the undo's journal has none. */
+    public boolean includesSteps() {
+        return resourceIds.length != 1 || !contains(JournalEntry.RESOURCE_ID);
     }
 
     /** Returns the partitions that can have a match. */

@@ -90,7 +90,7 @@ public final class AuditTrail {
 
     /** Loads what a record that starts with {@code delta} is appended to into the CPU cache. The result has no meaning. */
     public int prefetchBlockEnd(DeltaOutline delta) {
-        return (delta.isMachineStep() ? machineChain : playerChain).prefetchBlockEnd();
+        return (delta.isInMachineChain() ? machineChain : playerChain).prefetchBlockEnd();
     }
 
     /** Returns the position up to which the retention has deleted the records of {@code table}. */

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A record's deltas, divided between the two chains. Either part may be empty.
  *
- * @param playerPart concatenated deltas: those that a player or an undo caused, and all that change a player's record
+ * @param playerPart concatenated deltas: those that fail {@link DeltaOutline#isInMachineChain}
  * @param machinePart each run of other deltas, after the offset in {@code playerPart} at which it was removed
  */
 record RecordParts(byte[] playerPart, byte[] machinePart) {
@@ -28,7 +28,7 @@ record RecordParts(byte[] playerPart, byte[] machinePart) {
         var machinePart = new ByteWriter(encoding.length);
         int offset = 0;
         for (int index = 0; index < deltas.size(); ) {
-            boolean isMachineRun = isMachineDelta(deltas.get(index));
+            boolean isMachineRun = deltas.get(index).isInMachineChain();
             index = findRunEnd(deltas, index, isMachineRun);
             int runBytes = deltas.get(index - 1).getEndOffset() - offset;
             if (isMachineRun) {
@@ -60,13 +60,9 @@ record RecordParts(byte[] playerPart, byte[] machinePart) {
 
     private static int findRunEnd(List<DeltaOutline> deltas, int index, boolean isMachineRun) {
         int endIndex = index;
-        while (endIndex < deltas.size() && isMachineDelta(deltas.get(endIndex)) == isMachineRun) {
+        while (endIndex < deltas.size() && deltas.get(endIndex).isInMachineChain() == isMachineRun) {
             endIndex++;
         }
         return endIndex;
-    }
-
-    private static boolean isMachineDelta(DeltaOutline delta) {
-        return delta.isMachineStep() && delta.getResourceId().isChunk();
     }
 }

@@ -77,7 +77,7 @@ public record PartitionScanner(RowReader rows, int partition) {
                     query.endPosition(),
                     reader.summary().timeIndex().skipEarlierRecords(afterPosition, query.startMillis()));
         }
-        AuditReader.Page page = query.filter().includesChunks()
+        AuditReader.Page page = query.filter().includesSteps()
                 ? reader.readRecords(afterPosition, maxBytes)
                 : reader.readChain(Table.AUDIT, afterPosition, maxBytes);
         return createAuditPage(reader, query, page, page.missingPosition());

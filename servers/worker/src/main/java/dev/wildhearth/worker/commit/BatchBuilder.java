@@ -19,12 +19,14 @@ final class BatchBuilder {
     private final WorkerContext worker;
     private final SessionLeases leases;
     private final DeltaBuffer deltas;
+    private final AuditChainSelector chains;
     private final ByteWriter oldValueBuffer = ByteWriter.createGatheringWriter();
     private PendingBatch batch = new PendingBatch(1);
 
     BatchBuilder(WorkerContext worker, SessionLeases leases) {
         this.worker = worker;
         this.leases = leases;
+        chains = new AuditChainSelector(worker.ruleInputs().clusterVersion());
         deltas = new DeltaBuffer(worker.world().partitionCount());
     }
 
@@ -64,7 +66,8 @@ final class BatchBuilder {
                     cause,
                     change.mutations(),
                     OldValues.encodeInverses(change.mutations(), change.inverses(), oldValueBuffer));
-            int byteCount = deltas.addDelta(lease.getPartition(), delta);
+            int byteCount = deltas.addDelta(lease.getPartition(), delta, chains.selectsMachineChain(delta));
+            chains.recordDelta(delta, byteCount);
             batch.recordWrite(lease, byteCount);
             edit.recordDelta(delta, previousBlockVersion, byteCount);
         }

@@ -21,6 +21,10 @@ import java.util.concurrent.TimeUnit;
  */
 public final class CommitPipeline {
     private static final long TARGET_BATCH_BYTES = 1 << 20;
+
+    /** A store applies a batch atomically, so it holds all of its changed resources in memory, however small the deltas are. */
+    private static final long TARGET_CHANGED_RESOURCE_BYTES = 16 << 20;
+
     private static final long MAX_UNCOMMITTED_BYTES = HeapBudget.limitBytes(24 << 20, 16);
     private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final long PROBLEM_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -100,7 +104,8 @@ public final class CommitPipeline {
     /** Adds an edit that has just run. */
     public void addEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
         openBatch.addEdit(edit, changes, cause);
-        if (openBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES) {
+        if (openBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES
+                || openBatch.getBatch().getChangedResourceBytes() >= TARGET_CHANGED_RESOURCE_BYTES) {
             closeOpenBatch();
         } else if (edit.isDelayed()) {
             requestEarlyClose();

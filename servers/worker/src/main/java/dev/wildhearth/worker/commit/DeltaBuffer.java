@@ -27,9 +27,13 @@ final class DeltaBuffer {
     }
 
     /** Returns the length of the encoding. */
-    int addDelta(int partition, ResourceDelta delta) {
+    int addDelta(int partition, ResourceDelta delta, boolean isForMachineChain) {
         int startOffset = encodings.size();
-        ResourceDelta.CODEC.write(encodings, delta);
+        if (isForMachineChain) {
+            delta.writeForMachineChain(encodings);
+        } else {
+            ResourceDelta.CODEC.write(encodings, delta);
+        }
         int length = encodings.size() - startOffset;
         partitions.add(partition);
         lengths.add(length);

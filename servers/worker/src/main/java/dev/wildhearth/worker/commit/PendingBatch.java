@@ -16,6 +16,9 @@ final class PendingBatch {
     /** Upper bound on an encoded guard, and a stand-in for the memory of an edit that writes nothing. */
     private static final int OVERHEAD_BYTES = 40;
 
+    /** The memory that an edit keeps for each resource that it has used. */
+    private static final int RESOURCE_BYTES = 16;
+
     /** Positive, and unique in the session. */
     final long number;
 
@@ -41,6 +44,7 @@ final class PendingBatch {
     private final IntArrayList writeCounts = new IntArrayList();
 
     private long sizeBytes;
+    private long changedResourceBytes;
 
     PendingBatch(long number) {
         this.number = number;
@@ -48,7 +52,9 @@ final class PendingBatch {
 
     void addEdit(BatchedEdit edit) {
         edits.add(edit);
-        sizeBytes += OVERHEAD_BYTES + edit.getOutput().estimateBytes();
+        sizeBytes += OVERHEAD_BYTES
+                + (long) RESOURCE_BYTES * edit.getResources().size()
+                + edit.getOutput().estimateBytes();
     }
 
     /** Makes the batch conditional on the lease's token, and on the version before this batch's first write. */
@@ -66,8 +72,16 @@ final class PendingBatch {
 
     /** Counts a change to a resource that already has a guard. */
     void recordWrite(Lease lease, int deltaBytes) {
+        if (writeCounts.getInt(lease.getGuardIndex()) == 0) {
+            changedResourceBytes += requireNonNull(lease.findResource()).estimateHeapBytes();
+        }
         writeCounts.set(lease.getGuardIndex(), writeCounts.getInt(lease.getGuardIndex()) + 1);
         sizeBytes += deltaBytes;
+    }
+
+    /** Returns the loaded size of the resources that the batch changes. */
+    long getChangedResourceBytes() {
+        return changedResourceBytes;
     }
 
     long getSizeBytes() {

@@ -8,6 +8,8 @@ import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 
@@ -33,6 +35,10 @@ public record WorkerContext(
         UndoOperationWatch undoOperation,
         EditFailures failures,
         WorkerMetrics metrics) {
+    public boolean ownsChunk(ResourceId chunkId) {
+        return nodeId.equals(placement.findOwner(AreaId.ofChunk(chunkId)).orElse(null));
+    }
+
     public WorldClock getWorldClock() {
         return lockSession.getWorldClock();
     }

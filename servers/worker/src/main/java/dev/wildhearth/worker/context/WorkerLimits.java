@@ -9,9 +9,17 @@ import dev.wildhearth.world.Resource;
  *
  * @param editBytes the loaded size of all resources of one edit or machine step
  * @param machineCount the machines that one worker runs
- * @param playerCostPerSecond the sustained cost of one player's edits on one worker
+ * @param playerCostPerSecond the sustained cost of one player's edits on one worker, and separately of that player's machines and entities
+ * @param areaStepCostPerSecond the KiB that an area's machines without an owner may write, and separately its entities
+ * @param areaBlockUpdateCostPerSecond the KiB that an area's block updates may write
  */
-public record WorkerLimits(long editBytes, int machineCount, int playerCostPerSecond, Quotas quotas) {
+public record WorkerLimits(
+        long editBytes,
+        int machineCount,
+        int playerCostPerSecond,
+        int areaStepCostPerSecond,
+        int areaBlockUpdateCostPerSecond,
+        Quotas quotas) {
     /** Holds any three resources, so an edit that removes stored content always fits. */
     public static final long MIN_EDIT_BYTES = 4L * Resource.MAX_CONTENT_BYTES;
 
@@ -25,6 +33,13 @@ public record WorkerLimits(long editBytes, int machineCount, int playerCostPerSe
         Ranges.requireRange("edit_bytes", editBytes, MIN_EDIT_BYTES, MAX_EDIT_BYTES);
         Ranges.requireAtLeast("machine_count", machineCount, 1);
         Ranges.requireAtLeast("player_cost_per_second", playerCostPerSecond, 1);
+        Ranges.requireAtLeast("area_step_cost_per_second", areaStepCostPerSecond, 1);
+        Ranges.requireAtLeast("area_block_update_cost_per_second", areaBlockUpdateCostPerSecond, 1);
+    }
+
+    /** Creates limits with the defaults for areas. */
+    public WorkerLimits(long editBytes, int machineCount, int playerCostPerSecond, Quotas quotas) {
+        this(editBytes, machineCount, playerCostPerSecond, 2048, 128, quotas);
     }
 
     public static WorkerLimits createDefaults(long heapBytes) {

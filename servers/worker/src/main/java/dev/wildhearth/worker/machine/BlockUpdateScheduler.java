@@ -1,6 +1,7 @@
 package dev.wildhearth.worker.machine;
 
 import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.scheduling.BlockUpdateTimer;
 import dev.wildhearth.worker.scheduling.PendingEdit;
@@ -16,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>This worker has scheduled an update that is due soon. It probably still holds the lease, and so is on time.
+ *       Outside its own areas that reason lasts for {@link #WINDOW_TICKS}, or workers would compete for the lease without end.
  *   <li>This worker owns the chunk's area, and the stores' index lists pending updates. That covers long delays, and the
  *       updates of a worker that has failed, at most {@link #WINDOW_TICKS} late.
  * </ul>
@@ -50,6 +53,12 @@ public final class BlockUpdateScheduler implements BlockUpdateTimer {
     /** A chunk has one visit at a time, so a backlog cannot build up. */
     private final Set<ResourceId> activeChunkIds = new HashSet<>();
 
+    /** The last tick in which this worker visits a chunk of another worker's area. */
+    private final Map<ResourceId, Long> lastVisitTicksByChunk = new HashMap<>();
+
+    /** The chunk whose update is running. */
+    private @Nullable ResourceId updatedChunkId;
+
     private final WorkerContext worker;
     private final TickClock clock;
 
@@ -68,15 +77,27 @@ public final class BlockUpdateScheduler implements BlockUpdateTimer {
         IndexedVisit visit = indexedVisitsByChunk.get(chunkId);
         if (dueTick <= getCurrentTick() + WINDOW_TICKS) {
             addLocalVisit(chunkId, dueTick);
+            if (!worker.ownsChunk(chunkId)) {
+                // An update in another worker's area passes its own limit on, so a chain of updates cannot extend it.
+                long lastTick = updatedChunkId == null || worker.ownsChunk(updatedChunkId)
+                        ? getCurrentTick() + WINDOW_TICKS
+                        : lastVisitTicksByChunk.getOrDefault(updatedChunkId, 0L);
+                lastVisitTicksByChunk.merge(chunkId, lastTick, Math::max);
+            }
         } else if (visit != null && dueTick < visit.tick()) {
             setIndexedVisit(chunkId, new IndexedVisit(dueTick, chunkId, visit.windowStartTick()));
         }
     }
 
     public void startDueVisits(long currentTick, StepContext session) {
+        if (session.isLogStalled(worker.loop().getMonotonicNanos())) {
+            return;
+        }
+        lastVisitTicksByChunk.values().removeIf(lastTick -> lastTick < currentTick);
         while (!localVisitsByTick.isEmpty() && localVisitsByTick.firstKey() <= currentTick) {
             for (ResourceId chunkId : localVisitsByTick.pollFirstEntry().getValue()) {
-                if (!tryStartVisit(chunkId, session, false)) {
+                if ((lastVisitTicksByChunk.containsKey(chunkId) || worker.ownsChunk(chunkId))
+                        && !tryStartVisit(chunkId, session, false)) {
                     addLocalVisit(chunkId, currentTick + 1);
                 }
             }
@@ -112,6 +133,16 @@ public final class BlockUpdateScheduler implements BlockUpdateTimer {
             long recheckTick = Math.max(visit.windowStartTick(), currentTick + WINDOW_TICKS);
             setIndexedVisit(
                     chunkId, new IndexedVisit(Math.min(dueTick, recheckTick), chunkId, visit.windowStartTick()));
+        }
+    }
+
+    /** Returns the result of {@code run}, which runs an update of {@code chunkId}. */
+    ExecutionResult runUpdate(ResourceId chunkId, Supplier<ExecutionResult> run) {
+        updatedChunkId = chunkId;
+        try {
+            return run.get();
+        } finally {
+            updatedChunkId = null;
         }
     }
 

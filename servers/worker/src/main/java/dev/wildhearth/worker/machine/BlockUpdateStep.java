@@ -42,8 +42,30 @@ final class BlockUpdateStep extends ScheduledStep {
     }
 
     @Override
-    protected boolean tryExecute() {
-        switch (context.rules().executeEdit(edit, visit.getChunkId())) {
+    StepBudgets.Payer getPayer(long ownerId) {
+        return visit.getPayer();
+    }
+
+    @Override
+    long getExpectedOwnerId() {
+        return 0;
+    }
+
+    @Override
+    Object getSource() {
+        return visit.getChunkId();
+    }
+
+    /** The update stays due, and the visit has scheduled the next one. */
+    @Override
+    void skipStep() {
+        getMetrics().skipped().increment();
+        finishStep();
+    }
+
+    @Override
+    boolean tryRunStep() {
+        switch (visit.runUpdate(edit)) {
             case ExecutionResult.Applied applied
             when applied.isIdle() -> getMetrics().idle().increment();
             case ExecutionResult.Applied applied -> commitChanges(applied, update.getRuleId(), 0);
@@ -51,7 +73,7 @@ final class BlockUpdateStep extends ScheduledStep {
                 // A notification leaves no trace while an update is pending, so no edit may precede the removal,
                 // and the removal's commit guards all that the rule has read.
                 if (tryPrepareRejection(rejected.isFault(), edit.getResources())) {
-                    return tryExecute();
+                    return tryRunStep();
                 }
                 onAborted();
             }

@@ -3,6 +3,8 @@ package dev.wildhearth.worker.machine;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.engine.BlockUpdate;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.scheduling.PendingEdit;
@@ -15,6 +17,8 @@ import java.util.List;
 
 /** Loads a chunk, and starts a {@link BlockUpdateStep} for each of its due updates. It ends when they have all run. */
 final class ChunkVisit extends PendingEdit {
+    private static final int TYPICAL_UPDATE_BYTES = 64;
+
     final WorkerContext worker;
     final StepContext context;
 
@@ -64,10 +68,11 @@ final class ChunkVisit extends PendingEdit {
         BlockUpdateScheduler.Sweep sweep = scheduler.takeSweep(chunkId);
         sweepTick = Math.min(sweep.tick(), currentTick);
         deferredCount = sweep.deferredCount();
+        int maxCount = computeMaxUpdateCount();
         List<Mutation.SetBlockUpdate> dueUpdates =
-                chunk.getBlockUpdates().listDueUpdates(sweepTick, deferredCount + BlockUpdate.MAX_COUNT_PER_CHUNK_TICK);
+                chunk.getBlockUpdates().listDueUpdates(sweepTick, deferredCount + maxCount);
         dueUpdates = dueUpdates.subList(Math.min(deferredCount, dueUpdates.size()), dueUpdates.size());
-        isFull = dueUpdates.size() == BlockUpdate.MAX_COUNT_PER_CHUNK_TICK;
+        isFull = dueUpdates.size() == maxCount;
         scheduler.onChunkRead(chunkId, chunk.getBlockUpdates().getEarliestDueTick(), currentTick);
         unfinishedStepCount = dueUpdates.size();
         if (dueUpdates.isEmpty()) {
@@ -93,6 +98,22 @@ final class ChunkVisit extends PendingEdit {
 
     ResourceId getChunkId() {
         return chunkId;
+    }
+
+    StepBudgets.Payer getPayer() {
+        return StepBudgets.Payer.of(0, StepBudgets.Kind.AREA_BLOCK_UPDATES, chunkId);
+    }
+
+    /** Further updates would only be skipped by the {@link StepLimiter}. */
+    private int computeMaxUpdateCount() {
+        long affordableCount = Math.min(
+                context.limiter().budgets.getUnreservedBytes(getPayer()) / TYPICAL_UPDATE_BYTES,
+                context.limiter().stores.getRemainingWeight(chunkId));
+        return Math.clamp(affordableCount, 0, BlockUpdate.MAX_COUNT_PER_CHUNK_TICK - 1) + 1;
+    }
+
+    ExecutionResult runUpdate(PreparedEdit edit) {
+        return scheduler.runUpdate(chunkId, () -> context.rules().executeEdit(edit, chunkId));
     }
 
     void retryLater() {

@@ -105,6 +105,9 @@ public final class EntityScheduler implements EntityTimer {
     }
 
     void startDueVisits(long currentTick, StepContext session) {
+        if (session.isLogStalled(worker.loop().getMonotonicNanos())) {
+            return;
+        }
         if (currentTick >= nextActivationTick && !entityMasks.isEmpty()) {
             nextActivationTick = currentTick + ACTIVATION_INTERVAL_TICKS;
             activateChunks(currentTick);
@@ -160,7 +163,7 @@ public final class EntityScheduler implements EntityTimer {
     /** Returns the due edits of a chunk that a visit has loaded, and schedules its next visit. */
     List<EntityEdit> planEdits(TrackedChunk tracked, Chunk chunk) {
         long currentTick = clock.getCurrentTick();
-        boolean isOwned = isOwned(tracked.id);
+        boolean isOwned = worker.ownsChunk(tracked.id);
         tracked.isActive = isOwned && hasPlayerNear(tracked.id);
         EntitySchedule.Plan plan = tracked.schedule.planEdits(
                 worker.engine(),
@@ -182,7 +185,7 @@ public final class EntityScheduler implements EntityTimer {
         for (EntityEdit edit : plan.dueEdits()) {
             if (edit instanceof EntityEdit.Crossing crossing
                     && crossing.startedStepTick() != 0
-                    && isOwned(crossing.targetChunkId())) {
+                    && worker.ownsChunk(crossing.targetChunkId())) {
                 TrackedChunk target = trackChunk(crossing.targetChunkId());
                 target.schedule.expectArrival(crossing);
                 requestVisit(target, currentTick + 1);
@@ -228,11 +231,6 @@ public final class EntityScheduler implements EntityTimer {
                 }
             }
         }
-    }
-
-    private boolean isOwned(ResourceId chunkId) {
-        return worker.nodeId()
-                .equals(worker.placement().findOwner(AreaId.ofChunk(chunkId)).orElse(null));
     }
 
     private boolean hasPlayerNear(ResourceId chunkId) {

@@ -43,7 +43,29 @@ final class EntityTask extends ScheduledStep {
     }
 
     @Override
-    protected boolean tryExecute() {
+    StepBudgets.Payer getPayer(long ownerId) {
+        return StepBudgets.Payer.of(ownerId, StepBudgets.Kind.AREA_ENTITIES, plannedEdit.chunkId());
+    }
+
+    @Override
+    long getExpectedOwnerId() {
+        return plannedEdit.entity().ownerId();
+    }
+
+    @Override
+    Object getSource() {
+        return plannedEdit.entity().id();
+    }
+
+    @Override
+    void skipStep() {
+        getMetrics().skipped().increment();
+        retryCrossing();
+        finishTask();
+    }
+
+    @Override
+    boolean tryRunStep() {
         switch (context.rules().executeEdit(edit, plannedEdit.chunkId())) {
             case ExecutionResult.Applied applied
             when applied.isIdle() -> {
@@ -59,10 +81,7 @@ final class EntityTask extends ScheduledStep {
                 }
                 getMetrics().rejected().increment();
             }
-            case ExecutionResult.Deferred() -> {
-                getMetrics().skipped().increment();
-                retryCrossing();
-            }
+            case ExecutionResult.Deferred() -> skipStep();
             case ExecutionResult.Incomplete() -> {
                 return false;
             }

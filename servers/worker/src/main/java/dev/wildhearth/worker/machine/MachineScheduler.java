@@ -19,6 +19,13 @@ public final class MachineScheduler {
     /** Those requests are made in bulk, so that they share lease, fence and read messages. */
     private static final int LOOKAHEAD_INTERVAL_TICKS = 5;
 
+    /** A step that the {@link StepLimiter} has refused is attempted again after this delay, unless the next one is due by then. */
+    private static final int RETRY_DELAY_TICKS = 4;
+
+    private record PostponedStep(ScheduledMachine machine, long dueTick, long retryTick) {}
+
+    private final ArrayDeque<PostponedStep> postponedSteps = new ArrayDeque<>();
+
     private final NavigableMap<Long, List<ScheduledMachine>> machinesByDueTick = new TreeMap<>();
 
     /** Machines with a period above {@link #LOOKAHEAD_TICKS} whose chunks are not requested yet. */
@@ -67,6 +74,10 @@ public final class MachineScheduler {
         if (session != null) {
             loadWindow.removeFinishedLoads(session.leases(), worker.loop().getMonotonicNanos());
             requestUpcomingChunks(currentTick, session);
+            while (!postponedSteps.isEmpty() && postponedSteps.getFirst().retryTick() <= currentTick) {
+                PostponedStep step = postponedSteps.removeFirst();
+                loadAndScheduleStep(step.machine(), step.dueTick(), session);
+            }
         }
         while (!machinesByDueTick.isEmpty() && machinesByDueTick.firstKey() <= currentTick) {
             Map.Entry<Long, List<ScheduledMachine>> due = machinesByDueTick.pollFirstEntry();
@@ -155,9 +166,25 @@ public final class MachineScheduler {
         return true;
     }
 
+    /** Returns false if the machine's next step is due too soon. */
+    boolean tryPostponeStep(ScheduledMachine machine, long dueTick) {
+        long retryTick = clock.getCurrentTick() + RETRY_DELAY_TICKS;
+        return retryTick < dueTick + machine.entry.schedule().periodTicks()
+                && postponedSteps.add(new PostponedStep(machine, dueTick, retryTick));
+    }
+
+    private void loadAndScheduleStep(ScheduledMachine machine, long dueTick, StepContext session) {
+        if (needsLoadWindow(machine, session)) {
+            machine.deferredTick = dueTick;
+            enqueueLoad(machine);
+        } else {
+            scheduleStep(machine, dueTick, session);
+        }
+    }
+
     private void scheduleStep(ScheduledMachine machine, long dueTick, StepContext session) {
         machine.deferredTick = -1;
-        var step = new MachineStep(worker, session, suspensions, machine, dueTick, clock.getStartNanos(dueTick));
+        var step = new MachineStep(worker, session, this, suspensions, machine, dueTick, clock.getStartNanos(dueTick));
         session.scheduler().scheduleEdit(step, PendingEdit.WorkClass.MACHINE);
     }
 
@@ -167,12 +194,7 @@ public final class MachineScheduler {
             skippedCount++;
         } else {
             machine.hasPendingStep = true;
-            if (needsLoadWindow(machine, session)) {
-                machine.deferredTick = dueTick;
-                enqueueLoad(machine);
-            } else {
-                scheduleStep(machine, dueTick, session);
-            }
+            loadAndScheduleStep(machine, dueTick, session);
         }
         if (skippedCount > 0) {
             worker.metrics().getMachineMetrics(machine.label).skipped().add(skippedCount);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of a machine. It first loads the machine's chunk, which holds the configuration that names the rest. */
 final class MachineStep extends ScheduledStep {
+    private final MachineScheduler scheduler;
     private final SuspendedMachines suspensions;
     private final ScheduledMachine scheduled;
     private final long tick;
@@ -32,11 +33,13 @@ final class MachineStep extends ScheduledStep {
     MachineStep(
             WorkerContext worker,
             StepContext context,
+            MachineScheduler scheduler,
             SuspendedMachines suspensions,
             ScheduledMachine scheduled,
             long tick,
             long dueNanos) {
         super(worker, context, scheduled.entry.chunkId(), dueNanos);
+        this.scheduler = scheduler;
         this.suspensions = suspensions;
         this.scheduled = scheduled;
         this.tick = tick;
@@ -59,7 +62,29 @@ final class MachineStep extends ScheduledStep {
     }
 
     @Override
-    protected boolean tryExecute() {
+    StepBudgets.Payer getPayer(long ownerId) {
+        return StepBudgets.Payer.of(ownerId, StepBudgets.Kind.AREA_MACHINES, scheduled.entry.chunkId());
+    }
+
+    @Override
+    long getExpectedOwnerId() {
+        return scheduled.ownerId;
+    }
+
+    @Override
+    Object getSource() {
+        return scheduled;
+    }
+
+    @Override
+    void skipStep() {
+        if (!scheduler.tryPostponeStep(scheduled, tick)) {
+            finishStep(getMetrics().skipped());
+        }
+    }
+
+    @Override
+    boolean tryRunStep() {
         MachineIndex.Entry entry = scheduled.entry;
         Machine machine = getChunk().getMachine(entry.blockIndex());
         if (machine == null || scheduled.isCancelled || !machine.schedule().equals(entry.schedule())) {
@@ -133,6 +158,7 @@ final class MachineStep extends ScheduledStep {
         ResourceChange.applyMutation(
                 applied.changes(), getChunk(), new Mutation.RecordMachineStep(scheduled.entry.blockIndex(), tick));
         commitChanges(applied, machine.ruleId(), applied.machineOwnerId());
+        scheduled.ownerId = applied.machineOwnerId();
     }
 
     private void finishStep(Metrics.Counter outcomeCounter) {

@@ -17,6 +17,8 @@ abstract class ScheduledStep extends PendingEdit implements BatchedEdit {
     private final ResourceId chunkId;
     private final long dueNanos;
     private RuleOutput output = RuleOutput.NONE;
+    private boolean wasAdmitted;
+    private long logBytes;
 
     /** The step's messages are published from {@code chunkId}, and its latency counts from {@code dueNanos}. */
     ScheduledStep(WorkerContext worker, StepContext context, ResourceId chunkId, long dueNanos) {
@@ -27,6 +29,38 @@ abstract class ScheduledStep extends PendingEdit implements BatchedEdit {
     }
 
     abstract WorkerMetrics.MachineMetrics getMetrics();
+
+    /** Returns who pays if the step's owner is {@code ownerId}, which may be 0. */
+    abstract StepBudgets.Payer getPayer(long ownerId);
+
+    /** Returns the owner as far as it is known before the step runs, or 0. */
+    abstract long getExpectedOwnerId();
+
+    /** Returns a value that is equal for all steps of one machine or entity, and for all block updates of one chunk. */
+    abstract Object getSource();
+
+    /** Like {@link #tryExecute}, for an admitted step. */
+    abstract boolean tryRunStep();
+
+    /** Ends or postpones a step that was not admitted. */
+    abstract void skipStep();
+
+    @Override
+    protected final boolean tryExecute() {
+        wasAdmitted =
+                context.limiter().tryAdmit(chunkId, getPayer(getExpectedOwnerId()), wasAdmitted ? null : getSource());
+        if (wasAdmitted) {
+            return tryRunStep();
+        }
+        skipStep();
+        return true;
+    }
+
+    @Override
+    public final void recordDelta(ResourceDelta delta, long previousBlockVersion, int byteCount) {
+        logBytes += byteCount;
+        context.limiter().stores.addDelta(chunkId, delta.resourceId(), byteCount);
+    }
 
     /** Is called once the changes are committed, and the messages published. */
     abstract void onSaved();
@@ -43,6 +77,7 @@ abstract class ScheduledStep extends PendingEdit implements BatchedEdit {
 
     @Override
     public final void onCommitted(Commit commit) {
+        context.limiter().stores.onStepCommitted(commit.position());
         worker.messages().publishMessages(chunkId, commit.position(), output.messages());
         getMetrics().latency().recordNanos(commit.commitNanos() - dueNanos);
         onSaved();
@@ -61,5 +96,10 @@ abstract class ScheduledStep extends PendingEdit implements BatchedEdit {
                         ruleId,
                         applied.changes().size(),
                         ownerId));
+        context.limiter().budgets.chargeBytes(getPayer(ownerId), logBytes);
+        if (ownerId != getExpectedOwnerId()) {
+            // A machine that is new in each step would otherwise never meet a budget.
+            context.limiter().budgets.chargeBytes(getPayer(getExpectedOwnerId()), logBytes);
+        }
     }
 }

@@ -118,6 +118,20 @@ public record SimulationSettings(
                 gateway);
     }
 
+    public SimulationSettings withChunkStore(ChunkStoreSettings newChunkStore) {
+        return new SimulationSettings(
+                replicaCount,
+                storeCount,
+                workerCount,
+                world,
+                consensus,
+                lock,
+                commitLog,
+                newChunkStore,
+                worker,
+                gateway);
+    }
+
     public SimulationSettings withRouting(RoutingMode routing) {
         return new SimulationSettings(
                 replicaCount,
