@@ -28,5 +28,11 @@
       <groupId>net.kyori</groupId>
       <artifactId>adventure-nbt</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

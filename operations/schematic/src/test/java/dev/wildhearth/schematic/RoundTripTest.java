@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
@@ -164,6 +165,26 @@ class RoundTripTest {
         assertThat(target.getChunk(corner).getContainers()).isEmpty();
         assertThat(target.getChunk(corner).getBlockData().getValue(key, "shop/1"))
                 .isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "import-7", failure = "edit is too large")
+    void importsAFullChunkOverItself() {
+        var corner = new BlockPosition(0, 240, 0);
+        Chunk chunk = source.getChunk(corner);
+        for (int key = corner.getBlockIndex(); key < corner.getBlockIndex() + 2560; key++) {
+            chunk.apply(new Mutation.SetBlock(key, SHARED_CHEST));
+            chunk.apply(new Mutation.SetContainer(key, Optional.of(BlockEntity.CHEST_SPEC)));
+            for (int slotIndex = 0; slotIndex < BlockEntity.CHEST_SPEC.slotCount(); slotIndex++) {
+                chunk.apply(new Mutation.SetSlot(key, slotIndex, ItemStack.of(LAMP, 64)));
+            }
+        }
+        Path file = directory.resolve("area.schem");
+        source.exportArea(WorldBox.of(SETTINGS, corner, 16, 10, 16), file);
+
+        source.importFile(file, corner, DEFAULT_MAPPING);
+
+        assertThat(chunk.getContainers()).hasSize(2560);
     }
 
     @Test

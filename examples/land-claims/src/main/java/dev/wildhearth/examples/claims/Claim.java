@@ -137,7 +137,11 @@ record Claim(long ownerId, String memberPermission) {
                 .array();
     }
 
+    static BlockPosition getFirstBlock(BlockPosition position) {
+        return BlockPosition.ofBlockIndex(position.getChunkId(), 0);
+    }
+
     private static CustomData getClaimData(BlockPosition position, Transaction transaction) {
-        return transaction.getBlockData(BlockPosition.ofBlockIndex(position.getChunkId(), 0));
+        return transaction.getBlockData(getFirstBlock(position));
     }
 }

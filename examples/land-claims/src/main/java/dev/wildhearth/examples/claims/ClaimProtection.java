@@ -1,5 +1,6 @@
 package dev.wildhearth.examples.claims;
 
+import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.InterceptorTransaction;
@@ -23,7 +24,9 @@ final class ClaimProtection implements Interceptor {
         ResourceId allowedChunkId = null;
         for (WorldChange change : changes) {
             ResourceId chunkId = change.position().getChunkId();
-            if (chunkId.equals(allowedChunkId) || startsPluginMachine(change)) {
+            if (chunkId.equals(allowedChunkId)
+                    || startsPluginMachine(change)
+                    || spawnsWildEntity(change, transaction)) {
                 continue;
             }
             Optional<Claim> claim = Claim.findClaim(change.position(), transaction);
@@ -39,6 +42,34 @@ final class ClaimProtection implements Interceptor {
             }
         }
         transaction.findActor().ifPresent(actor -> recordAdmittedMachines(actor, changes, transaction));
+        recordAdmittedEntities(changes, transaction);
+    }
+
+    /** An entity moves, so its owner is recorded for the whole chunk, and again in each chunk that admits it. */
+    private static void recordAdmittedEntities(List<WorldChange> changes, InterceptorTransaction transaction) {
+        for (WorldChange change : changes) {
+            if (change instanceof WorldChange.EntityChange entity
+                    && (entity.kind() == WorldChange.EntityChange.Kind.SPAWNED
+                            || entity.kind() == WorldChange.EntityChange.Kind.ARRIVED
+                            || entity.changesMotion())) {
+                transaction
+                        .findAuthorId()
+                        .ifPresent(authorId -> Claim.findClaim(change.position(), transaction)
+                                .filter(claim -> isAllowed(claim, transaction))
+                                .ifPresent(claim -> claim.recordMember(
+                                        authorId, Claim.getFirstBlock(change.position()), transaction)));
+            }
+        }
+    }
+
+    /** Such as the successor of a killed zombie, which rises at a home that may have been claimed since. */
+    private static boolean spawnsWildEntity(WorldChange change, InterceptorTransaction transaction) {
+        return change instanceof WorldChange.EntityChange entity
+                && entity.kind() == WorldChange.EntityChange.Kind.SPAWNED
+                && transaction
+                        .findEntity(entity.entityId(), entity.position())
+                        .filter(spawned -> spawned.getOwnerId() == Entity.NO_OWNER)
+                        .isPresent();
     }
 
     private static void recordAdmittedMachines(
@@ -61,7 +92,7 @@ final class ClaimProtection implements Interceptor {
                 && machine.machine().orElseThrow().ruleId() >= GameRegistry.FIRST_PLUGIN_RULE_ID;
     }
 
-    /** A machine or block is allowed if it is the owner's, or is on the owner's land and a member's or nobody's. */
+    /** A machine, entity or block is allowed if it is the owner's, or is on the owner's land and a member's or nobody's. */
     private static boolean isAllowed(Claim claim, InterceptorTransaction transaction) {
         Optional<Actor> actor = transaction.findActor();
         if (actor.isPresent()) {
@@ -75,7 +106,9 @@ final class ClaimProtection implements Interceptor {
         return Claim.findClaim(source, transaction)
                         .filter(sourceClaim -> sourceClaim.ownerId() == claim.ownerId())
                         .isPresent()
-                && (authorId.isEmpty() || claim.hasMember(authorId.getAsLong(), source, transaction));
+                && (authorId.isEmpty()
+                        || claim.hasMember(authorId.getAsLong(), source, transaction)
+                        || claim.hasMember(authorId.getAsLong(), Claim.getFirstBlock(source), transaction));
     }
 
     /** Changes without an author are the game's own, but a player can cause a flood. */

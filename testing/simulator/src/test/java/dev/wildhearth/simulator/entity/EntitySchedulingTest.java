@@ -22,6 +22,7 @@ import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.EntityPosition;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -162,6 +164,23 @@ class EntitySchedulingTest {
         world.mobRule = (_, _) -> {};
         assertThat(world.readEntities()).hasSize(40);
         world.assertEntityInvariantsHold();
+    }
+
+    @Test
+    @KnownBug(id = "entity-3", failure = "runs of the faulty rule")
+    void suspendsAnEntityWhoseRuleKeepsFailing() {
+        var runCount = new AtomicInteger();
+        world.mobRule = (_, _) -> {
+            runCount.incrementAndGet();
+            throw new IllegalStateException("faulty rule");
+        };
+        script.saveEdit(ADMIN_ID, transaction -> transaction.spawnEntity(MOB, createPosition(100)));
+        world.startVisitor(VISITOR_ID, 100);
+
+        cluster.runMillis(15_000);
+
+        assertThat(runCount.get()).isPositive();
+        assertThat(runCount.get()).as("runs of the faulty rule").isLessThan(10);
     }
 
     @Test
