@@ -6,6 +6,7 @@ import dev.wildhearth.gateway.message.MessageService;
 import dev.wildhearth.gateway.presence.PlayerPresence;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.gateway.view.EffectReporter;
+import dev.wildhearth.gateway.view.ViewAge;
 import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.gateway.view.WireValues;
@@ -22,13 +23,11 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.limit.RequestLimits;
-import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Teleport;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -37,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of a player who has logged in. */
 final class ActivePlayer implements DeferredFrames.Handler {
-    private static final Duration STAMP_INTERVAL = Duration.ofMillis(250);
-
     private final GatewayServices services;
     private final FrameSender sender;
     private final @Nullable PlayerLimits limits;
@@ -51,7 +48,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
     private final PositionSaver positionSaver;
     private final DeferredFrames deferredFrames;
     private final Runnable contentListener = this::applyContent;
-    private final EventLoop.@Nullable Timer stampTimer;
+    private final @Nullable StampWriter stamps;
 
     /** Sends the welcome and starts the views. */
     ActivePlayer(
@@ -132,8 +129,8 @@ final class ActivePlayer implements DeferredFrames.Handler {
         if (sender.getFeatures().contains(Feature.MESSAGES)) {
             services.messages().addRecipient(recipient);
         }
-        sender.attachViews(viewer, presence, login.isFromOtherHistory());
-        stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
+        stamps = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps(hello.getResume()) : null;
+        sender.attachViews(viewer, presence, stamps, login.isFromOtherHistory());
         if (sender.getFeatures().contains(Feature.CONTENT)) {
             sendContent();
         }
@@ -295,8 +292,8 @@ final class ActivePlayer implements DeferredFrames.Handler {
         if (viewer != null) {
             viewer.close();
         }
-        if (stampTimer != null) {
-            stampTimer.cancel();
+        if (stamps != null) {
+            stamps.close();
         }
         services.router().getContent().removeListener(contentListener);
         services.presence().removePlayer(presence);
@@ -330,13 +327,10 @@ final class ActivePlayer implements DeferredFrames.Handler {
         presence.setPose(pose);
     }
 
-    private EventLoop.Timer startStamps() {
-        // A stamp of 0 would mean none, and leave the edits without a deadline.
-        Runnable sendStamp = () -> sender.startDelayedReply()
-                .setStampUnixMillis(
-                        Math.max(1, services.router().getDeadlineClock().getStampMillis()));
-        sendStamp.run();
-        return services.loop().scheduleRepeating(STAMP_INTERVAL, sendStamp);
+    private StampWriter startStamps(boolean isResumed) {
+        ViewAge viewAge = viewer == null ? null : new ViewAge(services.views(), viewer, isResumed);
+        return new StampWriter(
+                services.loop(), services.router().getDeadlineClock(), viewAge, sender::requestDelayedFlush);
     }
 
     private void handleEdit(Edit edit, long nowNanos) throws RefusalException {

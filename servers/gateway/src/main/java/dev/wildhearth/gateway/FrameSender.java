@@ -34,6 +34,7 @@ final class FrameSender implements FlushRequester {
     private long replyPosition;
     private @Nullable Viewer viewer;
     private @Nullable PlayerPresence presence;
+    private @Nullable StampWriter stamps;
 
     /** The position in the last cursor sent. It covers everything that the client has been told. */
     private long cursorPosition;
@@ -103,11 +104,16 @@ final class FrameSender implements FlushRequester {
         return queuedBytes == 0 || drainedBytes > previousDrainedBytes;
     }
 
-    void attachViews(@Nullable Viewer newViewer, PlayerPresence newPresence, boolean isFromOtherHistory) {
+    void attachViews(
+            @Nullable Viewer newViewer,
+            PlayerPresence newPresence,
+            @Nullable StampWriter newStamps,
+            boolean isFromOtherHistory) {
         long decisionHash = services.views().getViewHistory().getDecisionHash();
         seenDecisionHash = isFromOtherHistory ? ~decisionHash : decisionHash;
         viewer = newViewer;
         presence = newPresence;
+        stamps = newStamps;
     }
 
     /** Returns the fields of the next frame, which is sent at once and reveals state from {@code logPosition}. */
@@ -191,6 +197,7 @@ final class FrameSender implements FlushRequester {
         boolean hasReplies = hasUrgentReplies;
         writeReplies(frame);
         if (viewer == null) {
+            writeStampIfDue(frame, nowNanos);
             sendFrame(frame, hasReplies);
             return;
         }
@@ -201,12 +208,16 @@ final class FrameSender implements FlushRequester {
             presence.writeUpdate(frame);
         }
         queuedViewBytes = Math.min(queuedViewBytes, queuedBytes) + frame.getSizeBytes() - replyBytes;
+        writeStampIfDue(frame, nowNanos);
         sendFrame(frame, hasReplies);
         long decisionHash = services.views().getViewHistory().getDecisionHash();
         isCursorDue = decisionHash != seenDecisionHash;
         seenDecisionHash = decisionHash;
         viewer.writeSnapshots(frame, queuedBytes, link, nowNanos);
         queuedViewBytes += frame.getSizeBytes();
+        if (frame.getSizeBytes() > 0) {
+            writeStampIfDue(frame, nowNanos);
+        }
         sendFrame(frame, false);
         link.finishFlush();
     }
@@ -227,6 +238,12 @@ final class FrameSender implements FlushRequester {
     private void handleReceipt(long offset, long waitNanos) {
         if (!isClosed && link.recordReceipt(offset, services.loop().getMonotonicNanos() - waitNanos)) {
             requestLoadFlush();
+        }
+    }
+
+    private void writeStampIfDue(FrameBuilder frame, long nowNanos) {
+        if (stamps != null) {
+            stamps.writeStampIfDue(frame, nowNanos);
         }
     }
 

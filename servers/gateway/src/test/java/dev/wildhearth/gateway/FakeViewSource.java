@@ -87,6 +87,11 @@ final class FakeViewSource implements ViewSource {
     }
 
     @Override
+    public long getLogPosition() {
+        return log.getPosition();
+    }
+
+    @Override
     public LogHistory getLogHistory() {
         return log.history;
     }

@@ -20,6 +20,11 @@ public interface PartitionView {
         return true;
     }
 
+    /** Returns the latest committed position that a leader has reported, or 0. */
+    default long getLogPosition() {
+        return 0;
+    }
+
     default LogHistory getLogHistory() {
         return LogHistory.UNKNOWN;
     }

@@ -47,6 +47,11 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     @Override
+    public long getLogPosition() {
+        return witness.position();
+    }
+
+    @Override
     public LogHistory getLogHistory() {
         return logHistory;
     }

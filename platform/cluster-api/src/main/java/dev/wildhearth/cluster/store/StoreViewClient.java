@@ -157,6 +157,11 @@ public final class StoreViewClient implements ViewSource {
     }
 
     @Override
+    public long getLogPosition() {
+        return partitionView.getLogPosition();
+    }
+
+    @Override
     public LogHistory getLogHistory() {
         return partitionView.getLogHistory();
     }

@@ -89,6 +89,11 @@ public interface ViewSource {
         return StoreReachability.COMPLETE;
     }
 
+    /** Returns the latest position that the log itself has reported, or 0. It advances also while all stores lag. */
+    default long getLogPosition() {
+        return 0;
+    }
+
     default LogHistory getLogHistory() {
         return LogHistory.UNKNOWN;
     }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -196,6 +197,24 @@ final class ChunkView {
             } else {
                 report.addStaleChunks(chunkX).addStaleChunks(chunkZ);
             }
+        }
+    }
+
+    boolean isSynchronized(ResourceId chunkId) {
+        return view.contains(chunkId.getChunkX(), chunkId.getChunkZ())
+                && synchronizedCells.get(getCell(chunkId.getChunkX(), chunkId.getChunkZ()));
+    }
+
+    /** Visits the chunks in the view that have unsent changes, and those whose copy at the client receives none. */
+    void forEachUndeliveredChunk(Consumer<ResourceId> consumer) {
+        reader.forEachUnsentSubject(entry -> consumer.accept(entry.chunkId));
+        if (getMissingCount() > 0) {
+            view.forEachChunk((chunkX, chunkZ) -> {
+                int cell = getCell(chunkX, chunkZ);
+                if (!synchronizedCells.get(cell) && clientVersions[cell] != NO_COPY) {
+                    consumer.accept(ResourceId.ofChunk(chunkX, chunkZ));
+                }
+            });
         }
     }
 

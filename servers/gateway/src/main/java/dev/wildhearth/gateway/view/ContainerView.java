@@ -8,12 +8,14 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ResourceId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The containers that one connection has opened. Reach and ownership are checked before any contents are sent. */
@@ -116,6 +118,14 @@ final class ContainerView {
 
     boolean receivesChanges(BlockPosition position) {
         return logs.containsKey(position);
+    }
+
+    boolean receivesChangesIn(ResourceId chunkId) {
+        return logs.keySet().stream().anyMatch(position -> position.getChunkId().equals(chunkId));
+    }
+
+    void forEachPosition(Consumer<BlockPosition> consumer) {
+        entries.keySet().forEach(consumer);
     }
 
     /** Writes changes, snapshots, refusals and confirmations. */

@@ -81,6 +81,7 @@ final class EditSequencer implements ViewSource.Listener {
     private final LongPredicate isPlayerSubscribed;
     private final ViewSource source;
     private final ViewFrontier frontier;
+    private final LogTimeline timeline;
     private final Map<EditId, PendingEdit> pendingEdits = new LinkedHashMap<>();
     private final Long2ObjectMap<EventQueue> queues = new Long2ObjectOpenHashMap<>();
 
@@ -103,7 +104,11 @@ final class EditSequencer implements ViewSource.Listener {
         this.isPlayerSubscribed = isPlayerSubscribed;
         source = sourceFactory.apply(this);
         frontier = new ViewFrontier(world, source, context.metrics());
+        timeline = new LogTimeline(context.loop().getMonotonicNanos());
         context.loop().scheduleRepeating(ViewFrontier.CHECK_INTERVAL, () -> {
+            timeline.recordPosition(
+                    Math.max(frontier.getHighestPosition(), source.getLogPosition()),
+                    context.loop().getMonotonicNanos());
             frontier.checkPartitions();
             onWatermarkAdvanced();
         });
@@ -125,6 +130,11 @@ final class EditSequencer implements ViewSource.Listener {
                 ? first.previousWatermark()
                 : source.getWatermark(resourceId);
         return Math.min(watermark, mismatchWatermarks.getOrDefault(resourceId.value(), Long.MAX_VALUE));
+    }
+
+    /** Returns a time up to which all changes of the resource are published. */
+    long getCompleteNanos(ResourceId resourceId) {
+        return timeline.getCompleteNanos(getWatermark(resourceId));
     }
 
     /**

@@ -65,6 +65,10 @@ final class ViewFrontier {
         return highestPosition;
     }
 
+    long getHighestPosition() {
+        return highestPosition;
+    }
+
     boolean hasPassed(long logPosition) {
         return passedPosition >= logPosition;
     }

@@ -9,9 +9,11 @@ import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -295,6 +297,33 @@ public final class Viewer {
         }
         playerReader.unsubscribe(player.log);
         statuses.close();
+    }
+
+    Actor getActor() {
+        return actor;
+    }
+
+    /** Visits the resources whose copy at the client may lack changes that the gateway has, some of them repeatedly. */
+    void forEachUndeliveredResource(Consumer<ResourceId> consumer) {
+        chunks.forEachUndeliveredChunk(consumer);
+        containers.forEachPosition(position -> {
+            if (!containers.receivesChanges(position)) {
+                consumer.accept(position.getChunkId());
+            }
+        });
+        if (needsPlayerSnapshot) {
+            consumer.accept(player.resourceId);
+        }
+    }
+
+    void forEachContainerChunk(Consumer<ResourceId> consumer) {
+        containers.forEachPosition(position -> consumer.accept(position.getChunkId()));
+    }
+
+    boolean receivesChanges(ResourceId resourceId) {
+        return resourceId.isChunk()
+                ? chunks.isSynchronized(resourceId) || containers.receivesChangesIn(resourceId)
+                : !needsPlayerSnapshot;
     }
 
     private void writeStatuses(FrameBuilder frame) {

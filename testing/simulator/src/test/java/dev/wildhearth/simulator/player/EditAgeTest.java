@@ -187,6 +187,58 @@ class EditAgeTest {
         assertThat(cluster.waitForResult(timelyResult).status()).isEqualTo(EditResult.Status.SAVED);
     }
 
+    /** The client's gateway gets no reply that would reveal the lag. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void editExpiresIfStoresKeptItsViewStale(boolean areStoresPaused) {
+        PlayerClient client = cluster.startClient(
+                1,
+                ClientSettings.DEFAULTS
+                        .withViewRadiusChunks(1)
+                        .withInitialGatewayIndex(0)
+                        .withMaxEditAge(Duration.ofMillis(1500)));
+        PlayerClient builder = cluster.startClient(2, 1);
+        cluster.waitUntil(
+                () -> client.getSdk().isConnected() && builder.getSdk().isConnected());
+        cluster.saveEdit(client, Town.changeAllChunks());
+        cluster.saveEdit(builder, Town.changeAllChunks());
+        cluster.runMillis(500);
+        List<ClusterNode> stores = cluster.servers.getNodes(Role.CHUNKSTORE);
+        Runnable recovery = () -> stores.forEach(ClusterNode::ensureRunning);
+        if (areStoresPaused) {
+            stores.forEach(ClusterNode::pauseProcess);
+        } else {
+            recovery = cluster.links
+                    .blockOneWay(
+                            cluster.servers.getNodeIds(Role.COMMITLOG), cluster.servers.getNodeIds(Role.CHUNKSTORE))
+                    .reversal();
+        }
+        cluster.saveEdit(builder, Town.changeAllChunks());
+        cluster.runMillis(2000);
+        var result = client.getSdk().submitAsync(Town.changeAllChunks());
+        cluster.runMillis(200);
+        recovery.run();
+
+        assertThat(cluster.waitForResult(result).status()).isEqualTo(EditResult.Status.EXPIRED);
+        cluster.runMillis(5000);
+        cluster.saveEdit(client, Town.changeAllChunks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void failureOfOneStoreExpiresNoEdit(int storeIndex) {
+        PlayerClient client = logIn(Duration.ofSeconds(1));
+        cluster.runMillis(3000);
+        ClusterNode store = cluster.servers.getNodes(Role.CHUNKSTORE).get(storeIndex);
+
+        store.losePower();
+        for (int index = 0; index < 60; index++) {
+            cluster.saveEdit(client, Town.changeAllChunks());
+            cluster.runMillis(100);
+        }
+        store.ensureRunning();
+    }
+
     private void assertOnlyLateEditExpires(PlayerClient client) {
         cluster.waitUntil(client.getSdk()::isConnected);
         assertThat(cluster.runEdit(client, Town.changeAllChunks()).status())
