@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * decodes that message. So a wiped, rolled-back or added node has N before it holds any data of N, and a node may always
  * pass on or store what it has received.
  *
+ * <p>A tool can outlive the disks from which it has learned a version, so it spreads none. It announces only the version that
+ * a message needs, and a node refuses that message instead of activating the version.
+ *
  * <p>Changes run on the event loop. They block it for one sync of the directory, twice for each version.
  */
 public final class ClusterVersion implements VersionGate.Policy {
@@ -34,8 +37,12 @@ public final class ClusterVersion implements VersionGate.Policy {
     private final @Nullable VersionFiles files;
 
     private volatile Announcement announcement;
+    private volatile int activeVersion;
     private volatile int preparedVersion;
     private volatile boolean areWritesDeferred;
+
+    /** In a tool, the highest version that was required since {@link #startMessage}. Only the event loop uses it. */
+    private int messageVersion = VersionGate.BASE_VERSION;
 
     /** Why this node cannot follow the cluster version that a peer has announced. */
     private volatile @Nullable String problem;
@@ -44,6 +51,7 @@ public final class ClusterVersion implements VersionGate.Policy {
         this.release = release;
         this.files = files;
         this.preparedVersion = preparedVersion;
+        this.activeVersion = activeVersion;
         announcement = new Announcement(release, activeVersion);
     }
 
@@ -76,16 +84,28 @@ public final class ClusterVersion implements VersionGate.Policy {
     }
 
     public int getActiveVersion() {
-        return announcement.activeVersion();
+        return activeVersion;
     }
 
     public int getPreparedVersion() {
         return preparedVersion;
     }
 
-    /** Returns the same object until the active version changes. */
+    /** Returns the announcement that opens a connection. */
     public Announcement getAnnouncement() {
         return announcement;
+    }
+
+    /** Call it on the event loop, before a message is encoded. */
+    public void startMessage() {
+        if (isTool()) {
+            messageVersion = VersionGate.BASE_VERSION;
+        }
+    }
+
+    /** Returns the announcement that must precede the message that was encoded since {@link #startMessage}. */
+    public Announcement getMessageAnnouncement() {
+        return isTool() ? new Announcement(release, messageVersion) : announcement;
     }
 
     public List<String> listProblems() {
@@ -97,6 +117,9 @@ public final class ClusterVersion implements VersionGate.Policy {
     public void requireVersion(int requiredVersion, String feature) {
         if (requiredVersion > getActiveVersion()) {
             throw new ClusterVersionException(feature, requiredVersion, getActiveVersion());
+        }
+        if (isTool()) {
+            messageVersion = Math.max(messageVersion, requiredVersion);
         }
     }
 
@@ -123,7 +146,10 @@ public final class ClusterVersion implements VersionGate.Policy {
                 LOGGER.info("activated: cluster_version={}", version);
             }
             preparedVersion = Math.max(preparedVersion, version);
-            announcement = new Announcement(release, version);
+            if (!isTool()) {
+                announcement = new Announcement(release, version);
+            }
+            activeVersion = version;
             problem = null;
         }
     }
@@ -144,9 +170,13 @@ public final class ClusterVersion implements VersionGate.Policy {
         areWritesDeferred = false;
     }
 
-    /** Adopts a higher version of {@code peer}. Returns the reason for which the two cannot exchange messages, if any. */
+    /** Adopts a higher version of a node. Returns the reason for which this side and {@code peer} cannot exchange messages, if any. */
     public Optional<String> receiveAnnouncement(NodeId peer, Announcement received) {
-        int version = Math.max(getActiveVersion(), received.activeVersion());
+        if (!isTool() && peer.role() == Role.ADMIN && received.activeVersion() > getActiveVersion()) {
+            return Optional.of("a tool needs a higher cluster version: peer=%s required_version=%d cluster_version=%d"
+                    .formatted(peer, received.activeVersion(), getActiveVersion()));
+        }
+        int version = Math.max(announcement.activeVersion(), received.activeVersion());
         Release peerRelease = received.release();
         if (!release.supportsVersion(version)) {
             String reason = ("this release does not support the cluster version: "
@@ -168,6 +198,10 @@ public final class ClusterVersion implements VersionGate.Policy {
             problem = reason;
             return Optional.of(reason);
         }
+    }
+
+    private boolean isTool() {
+        return files == null;
     }
 
     private void requireSupport(int version) {

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /**
  * Stores a node's cluster versions in the names of empty files, which no torn write and no damage to contents can alter.
- * Files are only added, and the highest version counts. A directory without any has {@link VersionGate#BASE_VERSION}.
+ * Within a world, files are only added, and the highest version counts. A directory without any has {@link VersionGate#BASE_VERSION}.
  */
 public record VersionFiles(Disk disk) {
     private static final Pattern NAME_PATTERN = Pattern.compile("cluster-version-(prepared|active)-(\\d{1,9})");
@@ -32,6 +32,16 @@ public record VersionFiles(Disk disk) {
 
     public void writeActiveVersion(int version) throws IOException {
         writeVersion("active", version);
+    }
+
+    /** Durably returns the directory to the base version. */
+    public void deleteVersions() throws IOException {
+        for (String name : disk.listFiles()) {
+            if (isVersionFile(name)) {
+                disk.deleteFile(name);
+            }
+        }
+        disk.syncDirectory();
     }
 
     private static int findVersion(List<String> fileNames, String kind) {

@@ -68,9 +68,12 @@ final class StorePositionGuard {
         report.findWitnessAt(state.getPartitions().getPosition()).ifPresent(witness -> checkWitness(store, witness));
     }
 
-    /** Like {@link #checkReport}, for the witness that a client sends in each epoch. */
+    /** Like {@link #checkReport}, for the witness that a client sends in each epoch. A tool holds no state of the world, so it is no witness. */
     void checkClient(NodeId client, QualifiedPosition witness) {
-        if (leadership.isAccepting() && !acceptance.isRequested() && !checkWitness(client, witness)) {
+        if (client.role() != Role.ADMIN
+                && leadership.isAccepting()
+                && !acceptance.isRequested()
+                && !checkWitness(client, witness)) {
             checkPosition(client, witness.position());
         }
     }

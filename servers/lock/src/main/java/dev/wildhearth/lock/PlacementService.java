@@ -27,7 +27,9 @@ final class PlacementService implements LockState.Observer {
                 switch (request) {
                     case PlacementProtocol.Subscribe subscribe -> {
                         subscribers.add(connection);
-                        if (subscribe.knownVersion() > context.state().placement.getVersion()) {
+                        if (connection.getPeer().role() != Role.ADMIN
+                                && subscribe.knownVersion()
+                                        > context.state().placement.getVersion()) {
                             context.reportLostState(subscribe.knownVersion());
                         }
                         context.state()

@@ -6,6 +6,7 @@ import dev.wildhearth.consensus.storage.GroupIdentity;
 import dev.wildhearth.consensus.storage.ReplicaDirectory;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.VersionFiles;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -20,10 +21,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Refuses the data directory of another role, and a store's of another world, before anything in it changes. A store
- * names its world in the name of an empty file, which no damage to contents can alter. Replicas check their own files.
+ * names its world in the name of an empty file, which no damage to contents can alter. So do workers and gateways, which
+ * take over a directory of another world. Replicas check their own files.
  */
 record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettings world) {
     private static final String MARKER_PREFIX = "chunkstore-of-world-";
+    private static final String VERSION_MARKER_PREFIX = "versions-of-world-";
 
     void requireOwnDirectory() {
         Path dataDirectory = directory.getDataDirectory(nodeId);
@@ -36,6 +39,27 @@ record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettin
         if (nodeId.role() == Role.CHUNKSTORE && !names.contains(getMarkerName())) {
             StoreIdentity.verifyClosedDatabase(dataDirectory, directory.getTemporaryDirectory(nodeId), world);
         }
+    }
+
+    /**
+     * Deletes the cluster versions of a worker or gateway, unless they are known to be this world's. The node then takes the
+     * version from its peers, as on an empty disk. Must precede the loading of the version.
+     */
+    void discardForeignVersions() throws IOException {
+        String markerName = VERSION_MARKER_PREFIX + world.instanceId();
+        List<String> names = listFileNames();
+        if ((nodeId.role() != Role.WORKER && nodeId.role() != Role.GATEWAY) || names.contains(markerName)) {
+            return;
+        }
+        requireOwnDirectory();
+        var disk = new FileDisk(directory.getDataDirectory(nodeId));
+        for (String name : names) {
+            if (name.startsWith(VERSION_MARKER_PREFIX)) {
+                disk.deleteFile(name);
+            }
+        }
+        new VersionFiles(disk).deleteVersions();
+        writeMarker(markerName);
     }
 
     /**
@@ -72,9 +96,14 @@ record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettin
                 .toList();
     }
 
-    /** Is called once the store has verified its database. A full disk only postpones the marker to the next start. */
+    /** Is called once the store has verified its database. */
     void markStoreDirectory() {
-        Path marker = directory.getDataDirectory(nodeId).resolve(getMarkerName());
+        writeMarker(getMarkerName());
+    }
+
+    /** A full disk only postpones the marker to the next start. */
+    private void writeMarker(String name) {
+        Path marker = directory.getDataDirectory(nodeId).resolve(name);
         try {
             if (Files.notExists(marker)) {
                 DurableFiles.replaceFile(marker, "");
@@ -89,10 +118,12 @@ record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettin
         boolean isStoreFile = isMarker || name.equals(ClosedDatabase.DIRECTORY_NAME);
         boolean isReplicaFile = name.startsWith("raft-");
         boolean isPluginFile = name.startsWith("plugin-");
+        boolean isVersionMarker = name.startsWith(VERSION_MARKER_PREFIX);
         return switch (nodeId.role()) {
-            case CHUNKSTORE -> isReplicaFile || isPluginFile || (isMarker && !name.equals(getMarkerName()));
-            case LOCK -> isStoreFile;
-            case COMMITLOG -> isStoreFile || isPluginFile;
+            case CHUNKSTORE ->
+                isReplicaFile || isPluginFile || isVersionMarker || (isMarker && !name.equals(getMarkerName()));
+            case LOCK -> isStoreFile || isVersionMarker;
+            case COMMITLOG -> isStoreFile || isPluginFile || isVersionMarker;
             case WORKER -> isReplicaFile || isStoreFile;
             case GATEWAY, ADMIN -> isReplicaFile || isStoreFile || isPluginFile;
         };

@@ -58,6 +58,7 @@ public final class NodeProcess {
         NodeThreads.registerThread(Thread.currentThread());
         Thread.setDefaultUncaughtExceptionHandler(
                 new ThreadFailureHandler(failureHandler, replacement::onProcessDamaged));
+        new DataDirectoryCheck(directory, nodeId, settings.world()).discardForeignVersions();
         var reloadCheck = new ReloadCheck(directory, config, nodeId);
         var runtime = new NodeRuntime(
                 directory,

@@ -39,6 +39,10 @@ final class SimulatedConnection<S, M> implements Connection<S> {
     private final List<byte[]> messagesBeforeHandshake = new ArrayList<>();
     private @Nullable SimulatedConnection<?, ?> remote;
     private @Nullable ConnectionHandler<M> handler;
+
+    /** The highest version that a sent message has announced. */
+    private ClusterVersion.Announcement sentAnnouncement;
+
     private long queuedBytes;
     private int silentPeriodCount;
     private boolean isWritable = true;
@@ -57,6 +61,7 @@ final class SimulatedConnection<S, M> implements Connection<S> {
         this.peer = peer;
         this.sendCodec = sendCodec;
         this.receiveCodec = receiveCodec;
+        sentAnnouncement = process.getClusterVersion().getAnnouncement();
     }
 
     @Override
@@ -69,7 +74,12 @@ final class SimulatedConnection<S, M> implements Connection<S> {
         if (isClosed) {
             return;
         }
+        process.getClusterVersion().startMessage();
         byte[] bytes = sendCodec.encode(message);
+        ClusterVersion.Announcement announcement = process.getClusterVersion().getMessageAnnouncement();
+        if (announcement.activeVersion() > sentAnnouncement.activeVersion()) {
+            sentAnnouncement = announcement;
+        }
         if (bytes.length > Protocol.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("message is too large: sizeBytes=" + bytes.length);
         }
@@ -209,7 +219,7 @@ final class SimulatedConnection<S, M> implements Connection<S> {
                     firstByteNanos,
                     firstByteNanos + network.getUplink(peer).transmitBytes(bytes == null ? 0 : bytes.length, sendNanos),
                     bytes,
-                    remote == null ? null : remote.process.getClusterVersion().getAnnouncement()));
+                    remote == null ? null : remote.sentAnnouncement));
             scheduleDelivery();
         }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 /** Receives the partition map from the leader, and keeps the last one while there is no leader. */
 public final class PartitionViewClient implements PartitionView {
     private final LeaderConnection<QualifiedPosition, LeaderMessage> leader;
+    private final boolean isTool;
     private final List<Runnable> listeners = new ArrayList<>();
     private List<PartitionMap.Assignment> assignments = List.of();
     private List<PartitionHistory.Entry> histories = List.of();
@@ -17,6 +18,7 @@ public final class PartitionViewClient implements PartitionView {
     private QualifiedPosition witness = QualifiedPosition.NONE;
 
     public PartitionViewClient(NodeContext context) {
+        isTool = context.nodeId().role() == Role.ADMIN;
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.PARTITIONS, this::sendWitness, this::handleMessage);
     }
@@ -74,7 +76,11 @@ public final class PartitionViewClient implements PartitionView {
         return assignments.isEmpty() ? PartitionMap.Assignment.EMPTY : assignments.get(partition);
     }
 
+    /** A tool's position may be from before a rollback of all disks, and would stop a log of release 0.5.0. */
     private void sendWitness() {
+        if (isTool) {
+            witness = QualifiedPosition.NONE;
+        }
         leader.send(witness);
     }
 

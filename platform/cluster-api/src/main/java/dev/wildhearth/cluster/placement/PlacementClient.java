@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -22,6 +23,7 @@ public final class PlacementClient implements GatewayPlacementView {
     private final LongSet openSessionIds = new LongOpenHashSet();
     private final List<Runnable> listeners = new ArrayList<>();
     private final List<SlotRange> changedSlots = new ArrayList<>();
+    private final boolean isTool;
     private List<WorkerSession> sessions = List.of();
     private GatewayPlan gatewayPlan = GatewayPlan.EMPTY;
     private WorkerTable workers = new WorkerTable(List.of(), List.of());
@@ -31,6 +33,7 @@ public final class PlacementClient implements GatewayPlacementView {
     private long version;
 
     public PlacementClient(NodeContext context) {
+        isTool = context.nodeId().role() == Role.ADMIN;
         connection = LeaderMessage.openConnection(
                 context, PlacementProtocol.PROTOCOL, this::sendSubscription, this::applyUpdate);
     }
@@ -130,7 +133,12 @@ public final class PlacementClient implements GatewayPlacementView {
         connection.close();
     }
 
+    /** A tool starts anew with each leader, because its version may be from before a rollback of all disks. */
     private void sendSubscription() {
+        if (isTool) {
+            version = 0;
+            overrides.clear();
+        }
         connection.send(new PlacementProtocol.Subscribe(version));
     }
 
@@ -144,12 +152,12 @@ public final class PlacementClient implements GatewayPlacementView {
             throw new IllegalStateException(
                     "gap in placement updates: updateVersion=%d version=%d".formatted(update.version(), version));
         }
-        version = update.version();
-        lastSessionId = update.lastSessionId();
         // A former leader may have sent a later rollout with an earlier version.
-        if (update.rollout().number() >= rollout.number()) {
+        if (version == 0 || update.rollout().number() >= rollout.number()) {
             rollout = update.rollout();
         }
+        version = update.version();
+        lastSessionId = update.lastSessionId();
         update.removedOverrides().forEach(areaId -> overrides.remove(areaId.mortonCode()));
         update.overrides().forEach(override -> overrides.put(override.areaId().mortonCode(), override));
         changedSlots.clear();

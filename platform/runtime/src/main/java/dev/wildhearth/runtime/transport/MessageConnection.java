@@ -49,7 +49,7 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
     /** Null once this side has closed the connection. */
     private @Nullable ConnectionHandler<M> handler;
 
-    private ClusterVersion.@Nullable Announcement sentAnnouncement;
+    private int announcedVersion;
     private boolean isClosedLocally;
 
     MessageConnection(
@@ -77,12 +77,10 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
         }
     }
 
-    /** Sends this node's version, unless the peer has it already. */
-    @SuppressWarnings("ReferenceEquality")
-    void announceVersion() {
-        ClusterVersion.Announcement announcement = clusterVersion.getAnnouncement();
-        if (announcement != sentAnnouncement) {
-            sentAnnouncement = announcement;
+    /** Sends {@code announcement}, unless the peer has its version already. */
+    void announceVersion(ClusterVersion.Announcement announcement) {
+        if (announcement.activeVersion() > announcedVersion) {
+            announcedVersion = announcement.activeVersion();
             VersionFrames.sendAnnouncement(socket, announcement);
         }
     }
@@ -99,12 +97,13 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
         }
         ByteWriter writer = ENCODING_BUFFER.get();
         writer.clear();
+        clusterVersion.startMessage();
         sendCodec.write(writer, message);
         if (writer.size() > Protocol.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException(
                     "message is too large: protocol=%s sizeBytes=%d".formatted(protocolName, writer.size()));
         }
-        announceVersion();
+        announceVersion(clusterVersion.getMessageAnnouncement());
         sentTraffic.recordMessage(writer.size());
         socket.sendFrame(FrameType.MESSAGE, writer.listSegments(), writer.size());
         writer.clear();

@@ -114,7 +114,7 @@ public final class NettyNetwork implements Network {
         connection.startReceiving(handler);
         byte[] handshake = Handshake.CODEC.encode(Handshake.of(protocol, worldInstanceId));
         socket.sendFrame(FrameType.HANDSHAKE, handshake, handshake.length);
-        connection.announceVersion();
+        connection.announceVersion(clusterVersion.getAnnouncement());
         resolveAddress(
                 peer,
                 address -> openChannel(socket, address),

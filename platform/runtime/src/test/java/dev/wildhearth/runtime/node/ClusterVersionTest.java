@@ -14,8 +14,11 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.Since;
 import dev.wildhearth.runtime.ClusterVersion;
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Release;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDisk;
@@ -28,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterVersionTest {
     private static final Release OLD = new Release("old", 1, 1);
@@ -161,6 +166,55 @@ class ClusterVersionTest {
 
         getVersion(node).activateVersion(2);
         assertThat(encodeAddition(node).join()).containsExactly(7);
+    }
+
+    /** The tool has learned version 2 from disks that were then put back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void toolChangesNoNodeThatIsBehindIt(boolean isOldRelease) throws InterruptedException, IOException {
+        NodeRuntime server = nodes.startServer(isOldRelease ? OLD : NEW);
+        NodeRuntime tool = nodes.startRuntime(NodeRuntime.ADMIN_ID, NEW);
+        getVersion(tool).activateVersion(2);
+        assertThat(encodeAddition(tool).join()).containsExactly(7);
+
+        assertThat(exchangeGreeting(tool, PROTOCOL)).isEqualTo("hello");
+
+        // A node of the previous release adopts whatever a tool announces.
+        assertThat(getVersion(tool).getAnnouncement().activeVersion()).isEqualTo(1);
+        assertThat(getVersion(server).listProblems()).isEmpty();
+        assertThat(listFiles(SERVER_ID)).isEmpty();
+    }
+
+    @Test
+    void refusesAdditionOfToolUntilItHasTheVersion() throws InterruptedException, IOException {
+        NodeRuntime server = nodes.startServer(NEW);
+        NodeRuntime tool = nodes.startRuntime(NodeRuntime.ADMIN_ID, NEW);
+        getVersion(tool).activateVersion(2);
+        var protocol = Protocol.of("addition", 1, Addition.class, String.class, Role.ADMIN);
+        var recorder = new TestNodes.Recorder();
+        ConnectionHandler<Addition> handler = new ConnectionHandler<>() {
+            @Override
+            public void onMessage(Addition addition) {
+                recorder.onMessage("received");
+            }
+
+            @Override
+            public void onClose() {}
+        };
+        server.submitTask(() -> {
+                    server.getContext().network().listen(protocol, _ -> handler);
+                    return true;
+                })
+                .join();
+
+        connectAndSend(tool, protocol, recorder, new Addition(7));
+        assertThat(recorder.takeEvent()).isEqualTo(CLOSED);
+        assertThat(getVersion(server).listProblems()).isEmpty();
+        assertThat(listFiles(SERVER_ID)).isEmpty();
+
+        getVersion(server).activateVersion(2);
+        connectAndSend(tool, protocol, recorder, new Addition(7));
+        assertThat(recorder.takeEvent()).isEqualTo("received");
     }
 
     private void assertRefusal(NodeRuntime client, NodeRuntime unsupportedNode, String expectedProblem)

@@ -72,7 +72,8 @@ final class TestNodes implements Closeable {
     static final String WRITABLE = "(writable)";
     static final NodeId SERVER_ID = NodeId.parse("lock-0");
     static final NodeId CLIENT_ID = NodeId.parse("worker-0");
-    static final Protocol<String, String> PROTOCOL = Protocol.of("echo", 1, String.class, String.class, Role.WORKER);
+    static final Protocol<String, String> PROTOCOL =
+            Protocol.of("echo", 1, String.class, String.class, Role.WORKER, Role.ADMIN);
 
     final ClusterDirectory directory;
     final CertificateAuthority authority = CertificateAuthority.generate();
@@ -106,7 +107,9 @@ final class TestNodes implements Closeable {
         var runtime = new NodeRuntime(
                 directory,
                 nodeId,
-                ClusterVersion.loadFromDisk(release, new FileDisk(directory.getDataDirectory(nodeId))),
+                nodeId.role() == Role.ADMIN
+                        ? ClusterVersion.createForTool(release)
+                        : ClusterVersion.loadFromDisk(release, new FileDisk(directory.getDataDirectory(nodeId))),
                 Duration.ZERO,
                 _ -> {},
                 failures::add);
