@@ -6,9 +6,13 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDigests;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,6 +24,9 @@ public final class Backup {
     /** Has the absolute path of the directory that lists later erasures. Releases before 0.5.0 wrote none. */
     static final String SOURCE_FILE_NAME = "erasure-source.txt";
 
+    /** The signed list of checksums names this file, so nobody can pass off later change files as those of release 0.5.0. */
+    static final String SIGNED_CHANGES_FILE_NAME = "signed-changes.txt";
+
     static final String PLUGIN_PREFIX = "plugins/";
 
     private static final int FIRST_SIGNED_FORMAT_VERSION = 3;
@@ -29,8 +36,7 @@ public final class Backup {
 
     Backup(ChecksumList checksums) throws IOException {
         this.checksums = checksums;
-        checksums.verifyFile(Manifest.FILE_NAME);
-        manifest = Manifest.readFrom(checksums.directory());
+        manifest = Manifest.parse(checksums.readText(Manifest.FILE_NAME));
         checksums.verifyFile(CONFIG_FILE_NAME);
     }
 
@@ -109,11 +115,35 @@ public final class Backup {
         }
     }
 
+    /** Returns false for a backup of release 0.5.0 or earlier, whose change files and erasures have no signatures. */
+    public boolean requiresSignedChanges() {
+        return checksums.digestsByFileName().containsKey(SIGNED_CHANGES_FILE_NAME);
+    }
+
+    /** Verifies the files that a restore does not read. */
+    void verifyNotes() throws IOException {
+        if (requiresSignedChanges()) {
+            var _ = checksums.verifyFile(SIGNED_CHANGES_FILE_NAME);
+        }
+        var _ = findSourceDirectory();
+    }
+
     /** Returns the cluster directory from which the backup was taken. */
     Optional<Path> findSourceDirectory() throws IOException {
         return checksums.digestsByFileName().containsKey(SOURCE_FILE_NAME)
-                ? Optional.of(Path.of(Files.readString(checksums.verifyFile(SOURCE_FILE_NAME))))
+                ? Optional.of(parsePath(checksums.readText(SOURCE_FILE_NAME)))
                 : Optional.empty();
+    }
+
+    /** {@link Path#of(String, String...)} encodes by the locale, which may lack a character. A URI names the bytes of UTF-8. */
+    static Path parsePath(String absolutePath) {
+        try {
+            return Path.of(absolutePath);
+        } catch (InvalidPathException _) {
+            String escapedPath =
+                    HexFormat.of().withPrefix("%").formatHex(absolutePath.getBytes(StandardCharsets.UTF_8));
+            return Path.of(URI.create("file://" + escapedPath.replace("%2f", "/")));
+        }
     }
 
     Optional<Path> verifyTerrainJar() throws IOException {

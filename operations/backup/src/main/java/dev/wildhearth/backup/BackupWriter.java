@@ -48,10 +48,11 @@ public record BackupWriter(
      * much longer, because each failed attempt renews it, and a store that returns replays it. A step of
      * the wall clock since the backup's start makes the files' times meaningless.
      */
-    static Optional<Manifest> findResumableBackup(Path directory, HostTime now) throws IOException {
+    static Optional<Manifest> findResumableBackup(Path directory, ClusterDirectory source, HostTime now)
+            throws IOException {
         Path partialDirectory = directory.resolve(PARTIAL_DIRECTORY_NAME);
         long nowMillis = now.wallClockMillis();
-        return findInterruptedBackup(directory)
+        return findInterruptedBackup(directory, source)
                 .filter(manifest -> !now.hasSteppedSince(manifest.getHostTime()))
                 .filter(_ -> Stream.of(directory, partialDirectory)
                         .flatMap(parent -> DurableFiles.listDirectory(parent).stream())
@@ -61,11 +62,8 @@ public record BackupWriter(
                                 Math.abs(nowMillis - file.toFile().lastModified()) < MAX_INTERRUPTION.toMillis()));
     }
 
-    static Optional<Manifest> findInterruptedBackup(Path directory) throws IOException {
-        Path partialDirectory = directory.resolve(PARTIAL_DIRECTORY_NAME);
-        return Files.exists(partialDirectory.resolve(Manifest.FILE_NAME))
-                ? Optional.of(Manifest.readFrom(partialDirectory))
-                : Optional.empty();
+    static Optional<Manifest> findInterruptedBackup(Path directory, ClusterDirectory source) throws IOException {
+        return new BackupProgress(directory.resolve(PARTIAL_DIRECTORY_NAME), source).findStart();
     }
 
     /** An earlier format's partitions were read from single copies, and do not count. */
@@ -110,7 +108,7 @@ public record BackupWriter(
                 for (PartitionItems items : ParallelTasks.runTasks(partitionCount, threadCount, partition -> {
                     digests.put(
                             PartitionFile.formatName(partition),
-                            exportPartition(partition, directory, partialDirectory));
+                            exportPartition(initial, partition, directory, partialDirectory));
                     var result =
                             new PartitionItems(snapshot.countItems(partition), countSavedItems(checksums, partition));
                     onExported.run();
@@ -121,7 +119,7 @@ public record BackupWriter(
                 }
                 manifest = createManifest(initial.createdAt(), initial.getHostTime(), storedItems);
                 manifest.writeTo(directory);
-                digests.put(Manifest.FILE_NAME, FileDigests.computeSha256(directory.resolve(Manifest.FILE_NAME)));
+                digests.put(Manifest.FILE_NAME, Digests.computeDigest(manifest.formatText()));
                 var backup = new Backup(checksums);
                 backup.getManifest().verifyCensus(savedItems);
                 var _ = backup.verifyPluginJars();
@@ -137,11 +135,11 @@ public record BackupWriter(
     }
 
     private Manifest startOrResume(Path directory, Path partialDirectory) throws IOException {
-        Optional<Manifest> interrupted = findInterruptedBackup(directory);
-        if (interrupted.isPresent()) {
-            if (isSameSnapshot(interrupted.get(), snapshot)) {
-                return interrupted.get();
-            }
+        Optional<Manifest> interrupted = findInterruptedBackup(directory, source);
+        if (interrupted.isPresent() && isSameSnapshot(interrupted.get(), snapshot)) {
+            return interrupted.get();
+        }
+        if (Files.exists(partialDirectory.resolve(Manifest.FILE_NAME))) {
             deleteOutput(directory);
         } else if (DurableFiles.listDirectory(directory).stream()
                 .anyMatch(entry -> !entry.equals(partialDirectory) && !entry.endsWith("lost+found"))) {
@@ -149,7 +147,7 @@ public record BackupWriter(
         }
         Manifest manifest =
                 createManifest(snapshot.head().getTime().toString(), snapshot.hostTime(), new ItemCounter());
-        manifest.writeTo(partialDirectory);
+        new BackupProgress(partialDirectory, source).recordStart(manifest);
         return manifest;
     }
 
@@ -192,9 +190,15 @@ public record BackupWriter(
                 DurableFiles.copyFile(file.getValue(), original);
                 digests.put(file.getKey(), FileDigests.computeSha256(original));
             }
-            Path sourceFile = originals.path().resolve(Backup.SOURCE_FILE_NAME);
-            DurableFiles.replaceFile(sourceFile, source.root().toString());
-            digests.put(Backup.SOURCE_FILE_NAME, FileDigests.computeSha256(sourceFile));
+            Map.of(
+                            Backup.SOURCE_FILE_NAME,
+                            source.root().toString(),
+                            Backup.SIGNED_CHANGES_FILE_NAME,
+                            "Each change file that continues this backup is signed.\n")
+                    .forEach((name, text) -> {
+                        DurableFiles.replaceFile(originals.path().resolve(name), text);
+                        digests.put(name, Digests.computeDigest(text));
+                    });
             DurableFiles.deleteRecursively(directory.resolve(Backup.PLUGIN_PREFIX));
             digests.keySet()
                     .forEach(name -> DurableFiles.copyFile(originals.path().resolve(name), directory.resolve(name)));
@@ -210,11 +214,13 @@ public record BackupWriter(
     }
 
     /** Returns the digest of the partition's file. */
-    private String exportPartition(int partition, Path directory, Path partialDirectory)
+    private String exportPartition(Manifest initial, int partition, Path directory, Path partialDirectory)
             throws IOException, InterruptedException {
         String fileName = PartitionFile.formatName(partition);
-        if (Files.exists(directory.resolve(fileName))) {
-            return FileDigests.computeSha256(directory.resolve(fileName));
+        var recorded = new BackupProgress(partialDirectory, source);
+        Optional<String> keptDigest = recorded.findPartitionDigest(initial, directory.resolve(fileName));
+        if (keptDigest.isPresent()) {
+            return keptDigest.get();
         }
         int activeThreadCount = Math.min(threadCount, snapshot.world().partitionCount());
         String digest = PartitionFile.writeResources(partialDirectory.resolve(fileName), startKey -> {
@@ -228,6 +234,7 @@ public record BackupWriter(
                     .minusNanos(System.nanoTime() - startNanos));
             return page;
         });
+        recorded.recordPartition(initial, fileName, digest);
         DurableFiles.renameDirectory(partialDirectory.resolve(fileName), directory.resolve(fileName));
         return digest;
     }

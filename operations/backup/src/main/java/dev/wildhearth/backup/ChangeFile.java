@@ -15,6 +15,7 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
@@ -36,8 +38,11 @@ import java.util.zip.ZipOutputStream;
 /**
  * Every record in a range of log positions: a ZIP archive of a header and each partition's pages. Every entry is a
  * Zstandard frame with a checksum, because {@link ZipFile} does not verify its own.
+ *
+ * @param signature empty in a file of release 0.5.0 or earlier; the header and each page that is read match it
+ * @param fingerprint differs for another header or signature
  */
-record ChangeFile(Path path, Header header) {
+record ChangeFile(Path path, Header header, Optional<ChangeSignature> signature, String fingerprint) {
     static final String SUFFIX = ".changes";
     static final String NAME_REGEX = "\\d{19}(_\\d{10})?" + Pattern.quote(SUFFIX);
 
@@ -46,6 +51,11 @@ record ChangeFile(Path path, Header header) {
 
     private static final String VERSION_2_HEADER_ENTRY = "header-v2";
     private static final String VERSION_1_HEADER_ENTRY = "header-v1";
+    private static final String SIGNATURE_ENTRY = "signature-v1";
+
+    /** The digests of all pages, by partition and index. It is absent without pages. */
+    private static final String PAGE_LIST_ENTRY = "page-digests-v1";
+
     private static final int POSITION_DIGIT_COUNT = 19;
 
     private static final Codec<Header> HEADER_CODEC = Codecs.derive(Header.class);
@@ -136,6 +146,21 @@ record ChangeFile(Path path, Header header) {
         }
     }
 
+    /** Stands for a file that was opened earlier, in little memory. */
+    record Reference(Path path, String fingerprint) {
+        ChangeFile openFile() throws IOException {
+            ChangeFile file = open(path);
+            if (!file.fingerprint.equals(fingerprint)) {
+                throw new BackupException("change file was replaced during the command: file=" + path);
+            }
+            return file;
+        }
+    }
+
+    interface Signer {
+        SignedText signDigests(String headerDigest, String pageListDigest);
+    }
+
     interface PageConsumer {
         void acceptPage(List<AuditRecord> records) throws IOException;
     }
@@ -153,17 +178,22 @@ record ChangeFile(Path path, Header header) {
             Optional<HostTime> endHostTime,
             IntSupplier clusterVersionSource,
             int threadCount,
-            PageSource source)
+            PageSource source,
+            Signer signer)
             throws IOException {
         try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
             zip.setLevel(Deflater.NO_COMPRESSION);
+            List<StringBuilder> pageDigests = Stream.generate(StringBuilder::new)
+                    .limit(world.partitionCount())
+                    .toList();
             List<PartitionSummary> partitions =
                     ParallelTasks.runTasks(world.partitionCount(), threadCount, partition -> {
                         var pageMillis = new ArrayList<Long>();
                         source.readPages(partition, records -> {
                             if (!records.isEmpty()) {
-                                writeEntry(
-                                        zip, formatEntryName(partition, pageMillis.size()), PAGE_CODEC.encode(records));
+                                byte[] page = PAGE_CODEC.encode(records);
+                                writeEntry(zip, formatEntryName(partition, pageMillis.size()), page);
+                                pageDigests.get(partition).append(Digests.computeDigest(page));
                                 pageMillis.add(records.stream()
                                         .map(AuditRecord::wallClockMillis)
                                         .reduce(0L, Math::max));
@@ -172,16 +202,15 @@ record ChangeFile(Path path, Header header) {
                         return new PartitionSummary(
                                 pageMillis.size(), pageMillis.stream().reduce(0L, Math::max));
                     });
-            writeEntry(
-                    zip,
-                    HEADER_ENTRY,
-                    HEADER_CODEC.encode(new Header(
-                            world.instanceId(),
-                            range,
-                            partitions,
-                            origin,
-                            endHostTime,
-                            clusterVersionSource.getAsInt())));
+            byte[] header = HEADER_CODEC.encode(new Header(
+                    world.instanceId(), range, partitions, origin, endHostTime, clusterVersionSource.getAsInt()));
+            writeEntry(zip, HEADER_ENTRY, header);
+            byte[] pageList = String.join("", pageDigests).getBytes(StandardCharsets.UTF_8);
+            if (pageList.length > 0) {
+                writeEntry(zip, PAGE_LIST_ENTRY, pageList);
+            }
+            SignedText signature = signer.signDigests(Digests.computeDigest(header), Digests.computeDigest(pageList));
+            writeEntry(zip, SIGNATURE_ENTRY, signature.formatContents().getBytes(StandardCharsets.UTF_8));
         }
         DurableFiles.syncRecursively(partialFile);
     }
@@ -219,26 +248,45 @@ record ChangeFile(Path path, Header header) {
 
     static ChangeFile open(Path path) throws IOException {
         try (ZipFile zip = openZip(path)) {
-            if (zip.getEntry(VERSION_1_HEADER_ENTRY) != null) {
-                return new ChangeFile(
-                        path,
-                        VERSION_1_HEADER_CODEC
-                                .decode(readEntry(zip, VERSION_1_HEADER_ENTRY))
-                                .toHeader());
+            String headerEntry = Stream.of(VERSION_1_HEADER_ENTRY, VERSION_2_HEADER_ENTRY)
+                    .filter(name -> zip.getEntry(name) != null)
+                    .findFirst()
+                    .orElse(HEADER_ENTRY);
+            byte[] encoding = readEntry(zip, headerEntry);
+            String headerDigest = Digests.computeDigest(encoding);
+            Optional<ChangeSignature> signature = Optional.empty();
+            if (zip.getEntry(SIGNATURE_ENTRY) != null) {
+                signature = ChangeSignature.parse(SignedText.parse(readEntry(zip, SIGNATURE_ENTRY)))
+                        .filter(signed -> headerEntry.equals(HEADER_ENTRY)
+                                && signed.headerDigest().equals(headerDigest));
+                if (signature.isEmpty()) {
+                    throw createAlterationFailure(path, headerEntry);
+                }
             }
-            if (zip.getEntry(VERSION_2_HEADER_ENTRY) != null) {
-                return new ChangeFile(
-                        path,
-                        VERSION_2_HEADER_CODEC
-                                .decode(readEntry(zip, VERSION_2_HEADER_ENTRY))
-                                .toHeader());
-            }
-            return new ChangeFile(path, HEADER_CODEC.decode(readEntry(zip, HEADER_ENTRY)));
+            Header header = switch (headerEntry) {
+                case VERSION_1_HEADER_ENTRY ->
+                    VERSION_1_HEADER_CODEC.decode(encoding).toHeader();
+                case VERSION_2_HEADER_ENTRY ->
+                    VERSION_2_HEADER_CODEC.decode(encoding).toHeader();
+                default -> HEADER_CODEC.decode(encoding);
+            };
+            String signedText =
+                    signature.map(signed -> signed.signedText().text()).orElse("");
+            return new ChangeFile(path, header, signature, Digests.computeDigest(headerDigest + signedText));
         }
     }
 
     Range getRange() {
         return header.range();
+    }
+
+    Reference toReference() {
+        return new Reference(path, fingerprint);
+    }
+
+    /** Returns the incarnation that has assigned {@code position}, which is in the range, or 0 if it is unknown. */
+    long findIncarnation(long position) {
+        return signature.map(signed -> signed.findIncarnation(position)).orElse(QualifiedPosition.UNKNOWN_INCARNATION);
     }
 
     QualifiedPosition getWitness() {
@@ -259,11 +307,37 @@ record ChangeFile(Path path, Header header) {
         int pageCount = header.partitions().get(partition).pageCount();
         if (pageCount > 0) {
             try (ZipFile zip = openZip(path)) {
+                String pageDigests = signature.isPresent() ? readPageDigests(zip, partition, signature.get()) : "";
                 for (int index = 0; index < pageCount; index++) {
-                    consumer.acceptPage(PAGE_CODEC.decode(readEntry(zip, formatEntryName(partition, index))));
+                    String name = formatEntryName(partition, index);
+                    byte[] page = readEntry(zip, name);
+                    if (signature.isPresent()
+                            && !pageDigests.startsWith(Digests.computeDigest(page), index * Digests.DIGIT_COUNT)) {
+                        throw createAlterationFailure(path, name);
+                    }
+                    consumer.acceptPage(PAGE_CODEC.decode(page));
                 }
             }
         }
+    }
+
+    /** Returns the signed digests from the first page of {@code partition} on. */
+    private String readPageDigests(ZipFile zip, int partition, ChangeSignature signed) throws BackupException {
+        byte[] pageList = readEntry(zip, PAGE_LIST_ENTRY);
+        int offset = Digests.DIGIT_COUNT
+                * header.partitions().stream()
+                        .limit(partition)
+                        .mapToInt(PartitionSummary::pageCount)
+                        .sum();
+        if (!Digests.computeDigest(pageList).equals(signed.pageListDigest()) || offset > pageList.length) {
+            throw createAlterationFailure(path, PAGE_LIST_ENTRY);
+        }
+        return new String(pageList, offset, pageList.length - offset, StandardCharsets.UTF_8);
+    }
+
+    private static BackupException createAlterationFailure(Path path, String entryName) {
+        return new BackupException("altered change file, whose signature is of other contents: file=%s entry=%s"
+                .formatted(path, entryName));
     }
 
     /** Returns the worker's time of each batch, by position. */

@@ -213,7 +213,9 @@ final class ChangeWriter {
                 endHostTime,
                 source::getClusterVersion,
                 source.getThreadCount(),
-                (partition, consumer) -> readPartition(partition, range, consumer));
+                (partition, consumer) -> readPartition(partition, range, consumer),
+                (headerDigest, pageListDigest) -> ChangeSignature.createText(
+                        BackupSigner.loadFrom(source.getDirectory()), name, headerDigest, pageListDigest, range, head));
         requireWitness(source.fetchHead(), witness);
         DurableFiles.renameDirectory(partialFile, partialFile.resolveSibling(name));
     }

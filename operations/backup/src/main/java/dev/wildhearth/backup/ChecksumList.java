@@ -83,6 +83,13 @@ record ChecksumList(Path directory, SortedMap<String, String> digestsByFileName)
         return file;
     }
 
+    /** Reads the file once, so it cannot change between the check and its use. */
+    String readText(String fileName) throws IOException {
+        byte[] contents = Files.readAllBytes(directory.resolve(fileName));
+        verifyDigest(fileName, Digests.computeDigest(contents));
+        return new String(contents, StandardCharsets.UTF_8);
+    }
+
     void verifyDigest(String fileName, String actual) throws BackupException {
         String expected = digestsByFileName.get(fileName);
         if (!actual.equals(expected)) {

@@ -9,14 +9,17 @@ import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.ErasureList;
 import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /** Takes backups of a running cluster. */
 public final class ClusterSource implements ChangeSource {
@@ -133,9 +137,9 @@ public final class ClusterSource implements ChangeSource {
     public Manifest writeFullBackup(Path directory, QualifiedPosition predecessor) throws IOException {
         try (var connections = new Cluster(cluster.getDirectory());
                 var resources = new ResourceStack()) {
-            MarkerSnapshot snapshot = BackupWriter.findResumableBackup(directory, readHostTime())
-                    .filter(manifest -> manifest.world().equals(getWorld()))
-                    .flatMap(manifest -> MarkerSnapshot.reopen(connections, manifest))
+            MarkerSnapshot snapshot = BackupWriter.findResumableBackup(directory, getDirectory(), readHostTime())
+                    .filter(interrupted -> interrupted.world().equals(getWorld()))
+                    .flatMap(interrupted -> MarkerSnapshot.reopen(connections, interrupted))
                     .orElseGet(() -> MarkerSnapshot.capture(connections));
             ChangeWriter.requireWitness(snapshot.head(), predecessor);
             var readers = new ArrayList<>(List.of(snapshot.session()));
@@ -144,13 +148,26 @@ public final class ClusterSource implements ChangeSource {
                 resources.addResource(readerConnections);
                 readers.add(AdminSession.open(readerConnections));
             }
-            return new BackupWriter(
+            Manifest manifest = new BackupWriter(
                             snapshot.withReaders(readers),
                             cluster.getDirectory(),
                             bytesPerSecond / READ_COPY_COUNT,
                             getThreadCount(),
                             progress)
                     .writeBackup(directory);
+            copyErasures();
+            return manifest;
+        }
+    }
+
+    /** A restore trusts the list of the directory that the backup names. Without one, it asks the operator. */
+    private void copyErasures() {
+        try {
+            Set<Long> erasedIds = readErasedPlayerIds();
+            ErasureList.updateList(
+                    getDirectory().root(), getWorld().instanceId(), list -> list.withConfirmedIds(erasedIds));
+        } catch (UncheckedIOException | ConfigurationException | ClusterException e) {
+            LoggerFactory.getLogger(ClusterSource.class).warn("cannot update the list of erasures: {}", e.getMessage());
         }
     }
 

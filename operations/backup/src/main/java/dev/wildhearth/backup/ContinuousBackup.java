@@ -4,7 +4,6 @@ import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.QualifiedPosition;
 import dev.wildhearth.cluster.store.UnconfirmedRecordsException;
 import dev.wildhearth.launcher.ClusterException;
-import dev.wildhearth.launcher.ErasureList;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.IOException;
@@ -107,6 +106,9 @@ public final class ContinuousBackup implements AutoCloseable {
             return updateSeries();
         }
         pruneFiles(head, hostTime);
+        if (fullBackups.stream().anyMatch(Backup::isPruned)) {
+            return updateSeries();
+        }
         if (measureAge(series, fullBackups.getLast().getManifest(), hostTime).compareTo(schedule.fullInterval()) >= 0) {
             startFullBackup(headWitness);
         }
@@ -127,9 +129,8 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         collectFullBackupResult();
         // A restore to an earlier moment, or of an earlier timeline, needs these too.
-        Set<Long> erasedIds = source.readErasedPlayerIds();
-        ErasureList.updateList(
-                timelines.directory(), source.getWorld().instanceId(), list -> list.withConfirmedIds(erasedIds));
+        new SeriesErasures(timelines.directory(), source.getWorld().instanceId())
+                .addIds(source.readErasedPlayerIds(), source.getDirectory());
         return new Update(head, hostTime);
     }
 

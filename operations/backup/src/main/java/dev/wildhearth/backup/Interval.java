@@ -2,12 +2,20 @@ package dev.wildhearth.backup;
 
 import static dev.wildhearth.backup.HostTime.TOLERANCE_MILLIS;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** The change files between two readings of the log's head. It holds no header, because a series has many thousands. */
-record Interval(Checkpoint start, Checkpoint end, List<Path> files, boolean hasRecords) {
+/**
+ * The change files between two readings of the log's head. It holds no header, because a series has many thousands.
+ *
+ * @param lacksDeployment whether the plug-ins have changed in a file that is missing, and had no edits
+ */
+record Interval(
+        Checkpoint start,
+        Checkpoint end,
+        List<ChangeFile.Reference> files,
+        boolean hasRecords,
+        boolean lacksDeployment) {
     /** Bounds the difference between the rates of two machines' clocks. */
     private static final double MAX_DRIFT_RATIO = 0.001;
 

@@ -55,7 +55,11 @@ public record Manifest(
             .build();
 
     static Manifest readFrom(Path directory) throws IOException {
-        JsonNode document = MAPPER.readTree(Files.readString(directory.resolve(FILE_NAME)));
+        return parse(Files.readString(directory.resolve(FILE_NAME)));
+    }
+
+    static Manifest parse(String text) throws IOException {
+        JsonNode document = MAPPER.readTree(text);
         int version = document.path("format_version").asInt();
         if (version < 1 || version > FORMAT_VERSION || !(document instanceof ObjectNode fields)) {
             throw new BackupException("unsupported backup format: format_version=%d supported_version=%d"
@@ -105,9 +109,11 @@ public record Manifest(
     }
 
     void writeTo(Path directory) throws IOException {
-        DurableFiles.replaceFile(
-                directory.resolve(FILE_NAME),
-                MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+        DurableFiles.replaceFile(directory.resolve(FILE_NAME), formatText());
+    }
+
+    String formatText() throws IOException {
+        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";
     }
 
     void verifyCensus(ItemCounter counter) throws BackupException {

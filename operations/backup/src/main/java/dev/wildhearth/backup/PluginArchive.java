@@ -6,25 +6,52 @@ import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The versions of the plug-ins that the change files of a series name, each a directory of jars. */
 record PluginArchive(Path directory) {
+    private static final String RENEWAL_PREFIX = "signature-";
+
     private interface Writer {
         void writeFiles(Path outputDirectory) throws IOException;
     }
 
-    /** Stores and signs the jars that {@code source} has as {@code version}, unless an intact copy is stored. */
+    /**
+     * Stores and signs the jars that {@code source} has as {@code version}, unless an intact copy is stored. A copy without the
+     * signature of the current authority gains a further list, because earlier restore points may need the old one.
+     */
     void fetchVersion(String version, ChangeSource source) throws IOException {
-        saveVersion(version, outputDirectory -> {
-            try (var originals = PrivateDirectory.create()) {
-                source.copyPlugins(version, originals.path());
-                List<Path> jars = ClusterDirectory.listJars(originals.path());
-                copyJars(jars, outputDirectory);
-                new ChecksumList(outputDirectory, ChecksumList.computeJarDigests(jars))
-                        .writeFiles(BackupSigner.loadFrom(source.getDirectory()));
+        saveVersion(
+                version,
+                outputDirectory ->
+                        signOriginals(version, source, outputDirectory, jars -> copyJars(jars, outputDirectory)));
+        synchronized (PluginArchive.class) {
+            Map<String, String> digests = ChecksumList.computeJarDigests(verifyJars(version));
+            if (!BackupTrust.loadCurrentAuthority(source.getDirectory())
+                    .acceptsAnyList(listChecksums(version, digests))) {
+                Path partialDirectory = createPartialDirectory();
+                signOriginals(version, source, partialDirectory, _ -> {});
+                DurableFiles.renameDirectory(
+                        partialDirectory, directory.resolve(version).resolve(RENEWAL_PREFIX + UUID.randomUUID()));
             }
-        });
+        }
+    }
+
+    /** Hashes the jars where nobody else can write, and passes them to {@code jarConsumer}. */
+    private static void signOriginals(
+            String version, ChangeSource source, Path outputDirectory, Consumer<List<Path>> jarConsumer)
+            throws IOException {
+        try (var originals = PrivateDirectory.create()) {
+            source.copyPlugins(version, originals.path());
+            List<Path> jars = ClusterDirectory.listJars(originals.path());
+            jarConsumer.accept(jars);
+            new ChecksumList(outputDirectory, ChecksumList.computeJarDigests(jars))
+                    .writeFiles(BackupSigner.loadFrom(source.getDirectory()));
+        }
     }
 
     /** Stores the jars of {@code backup}, and returns their version. They keep its signature, since they may be altered. */
@@ -38,10 +65,20 @@ record PluginArchive(Path directory) {
         return version;
     }
 
-    /** Returns the list that was stored with {@code version}. Earlier releases stored none. */
-    Optional<ChecksumList> findChecksums(String version) {
+    /** Returns the lists of {@code version} that have exactly {@code jarDigests}. Release 0.3.0 stored none. */
+    List<ChecksumList> listChecksums(String version, Map<String, String> jarDigests) {
+        Path versionDirectory = directory.resolve(version);
+        return Stream.concat(
+                        Stream.of(versionDirectory),
+                        BackupSeries.listMatches(versionDirectory, RENEWAL_PREFIX + ".+").stream())
+                .flatMap(listDirectory -> findChecksums(listDirectory).stream())
+                .filter(checksums -> checksums.hasPlugins(jarDigests))
+                .toList();
+    }
+
+    private static Optional<ChecksumList> findChecksums(Path listDirectory) {
         try {
-            return Optional.of(ChecksumList.readFrom(directory.resolve(version)));
+            return Optional.of(ChecksumList.readFrom(listDirectory));
         } catch (IOException _) {
             return Optional.empty();
         }
@@ -63,9 +100,7 @@ record PluginArchive(Path directory) {
         // The threads that save new changes and fill a gap may need the same version.
         synchronized (PluginArchive.class) {
             if (!PluginStore.hasVersion(versionDirectory, version)) {
-                Path partialDirectory = directory.resolve(".partial");
-                DurableFiles.deleteRecursively(partialDirectory);
-                DurableFiles.createDirectories(partialDirectory);
+                Path partialDirectory = createPartialDirectory();
                 writer.writeFiles(partialDirectory);
                 // Object stores keep no empty directory, which a version without jars would be.
                 DurableFiles.replaceFile(partialDirectory.resolve("version"), version + "\n");
@@ -73,6 +108,13 @@ record PluginArchive(Path directory) {
                 DurableFiles.renameDirectory(partialDirectory, versionDirectory);
             }
         }
+    }
+
+    private Path createPartialDirectory() {
+        Path partialDirectory = directory.resolve(".partial");
+        DurableFiles.deleteRecursively(partialDirectory);
+        DurableFiles.createDirectories(partialDirectory);
+        return partialDirectory;
     }
 
     private static void copyJars(List<Path> jars, Path outputDirectory) {

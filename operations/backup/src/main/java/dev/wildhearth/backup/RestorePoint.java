@@ -9,16 +9,19 @@ import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
-import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -39,7 +42,20 @@ public final class RestorePoint {
     private final long position;
     private final PluginChoice plugins;
 
+    /** The files whose times have selected this point. */
+    private final List<ChangeFile.Reference> timeEvidence;
+
     private RestorePoint(Backup base, List<ChangeFile> changeFiles, long position, PluginChoice plugins) {
+        this(base, changeFiles, position, plugins, List.of());
+    }
+
+    private RestorePoint(
+            Backup base,
+            List<ChangeFile> changeFiles,
+            long position,
+            PluginChoice plugins,
+            List<ChangeFile.Reference> timeEvidence) {
+        this.timeEvidence = timeEvidence;
         this.base = base;
         this.changeFiles = changeFiles;
         this.position = position;
@@ -76,11 +92,11 @@ public final class RestorePoint {
     public RestorePoint withPluginVersion(String version) throws IOException {
         return plugins.candidates().isEmpty() && base.computePluginVersion().equals(version)
                 ? this
-                : withPlugins(plugins.selectVersion(version));
+                : withTimeResult(plugins.selectVersion(version), timeEvidence);
     }
 
-    RestorePoint withPlugins(PluginChoice newPlugins) {
-        return new RestorePoint(base, changeFiles, position, newPlugins);
+    RestorePoint withTimeResult(PluginChoice newPlugins, List<ChangeFile.Reference> newEvidence) {
+        return new RestorePoint(base, changeFiles, position, newPlugins, newEvidence);
     }
 
     public Backup getBase() {
@@ -120,7 +136,7 @@ public final class RestorePoint {
         for (String version : listPluginVersions()) {
             var _ = getPluginArchive().verifyJars(version);
         }
-        var _ = base.findSourceDirectory();
+        base.verifyNotes();
         var _ = base.verifyTerrainJar();
         int partitionCount = base.getManifest().world().partitionCount();
         Runnable onVerified = progress.startPhase(ProgressListener.Phase.VERIFYING, partitionCount);
@@ -144,24 +160,43 @@ public final class RestorePoint {
         }
     }
 
-    /** Fails unless {@code trust} accepts the full backup, and every version of the plug-ins up to this point, or
-     * the point was pruned. */
-    public void verifySignatures(BackupTrust trust) throws IOException {
+    /**
+     * Fails unless {@code trust} accepts the full backup, and the change files that this point has or was selected by. Returns the
+     * number of those that have no signature, because release 0.5.0 or an earlier one has written them.
+     */
+    public int requireTrustedData(BackupTrust trust) throws IOException {
+        trust.requireTrustedData(base);
+        var verifier = new ChangeVerifier(base, trust);
+        if (!trust.acceptsUnsigned()) {
+            verifier.verifyChain(changeFiles);
+            for (ChangeFile.Reference reference : timeEvidence) {
+                verifier.verifyFile(reference.openFile());
+            }
+        }
+        return verifier.getUnsignedFileCount();
+    }
+
+    /**
+     * Like {@link #requireTrustedData}, unless the point was pruned. The authorities of {@code trust}, if any, must also have signed
+     * every version of the plug-ins from the full backup up to this point.
+     */
+    public int verifySignatures(BackupTrust trust) throws IOException {
         try {
-            trust.requireTrustedData(base.getChecksums());
-            for (String version : listPluginVersions()) {
+            int unsignedFileCount = requireTrustedData(trust);
+            for (String version : trust.hasAuthorities() ? listPluginVersions() : List.<String>of()) {
                 var _ = requireTrustedJars(getPluginArchive().verifyJars(version), Optional.of(version), trust);
             }
+            return unsignedFileCount;
         } catch (IOException e) {
             if (!base.isPruned()) {
                 throw e;
             }
+            return 0;
         }
     }
 
-    /** Returns the code that a restore installs, if {@code trust} accepts it and the full backup. */
+    /** Returns the code that a restore installs, if {@code trust} accepts it. */
     List<CodeFile> listTrustedCode(BackupTrust trust) throws IOException {
-        trust.requireTrustedData(base.getChecksums());
         List<CodeFile> files = requireTrustedJars(
                 verifyPluginJars(), plugins.requireRollout(position).map(RolloutStart::version), trust);
         Optional<Path> terrainJar = base.verifyTerrainJar();
@@ -187,9 +222,10 @@ public final class RestorePoint {
         trust.requireTrustedCode(
                 directory,
                 Stream.concat(
-                                Stream.of(base.getChecksums()),
-                                archivedVersion.flatMap(getPluginArchive()::findChecksums).stream())
-                        .filter(checksums -> checksums.hasPlugins(digests))
+                                Stream.of(base.getChecksums()).filter(checksums -> checksums.hasPlugins(digests)),
+                                archivedVersion.stream()
+                                        .flatMap(
+                                                version -> getPluginArchive().listChecksums(version, digests).stream()))
                         .toList());
         digests.forEach((name, digest) -> files.add(
                 new CodeFile(directory.resolve(name.substring(Backup.PLUGIN_PREFIX.length())), name, digest)));
@@ -228,6 +264,41 @@ public final class RestorePoint {
         return resultCounter.toCensus(position);
     }
 
+    /** Returns the incarnation of the log that has assigned the position, or 0 if it is unknown. */
+    long findIncarnation() {
+        return changeFiles.isEmpty()
+                ? base.getManifest().logIncarnation()
+                : changeFiles.getLast().findIncarnation(position);
+    }
+
+    /** Returns the players whom the world itself lists as erased. It reads a partition for each 4,096 of them, and one more. */
+    Set<Long> readErasedPlayerIds(Path temporaryDirectory) throws IOException {
+        if (requireClusterVersion() < ErasedPlayers.CLUSTER_VERSION) {
+            return Set.of();
+        }
+        Function<ResourceId, Resource> reader = id -> readResource(id, temporaryDirectory);
+        try {
+            return ErasedPlayers.readFrom(reader.apply(ErasedPlayers.COUNTER_ID), reader)
+                    .playerIds();
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
+        }
+    }
+
+    private Resource readResource(ResourceId id, Path temporaryDirectory) {
+        var resources = new ArrayList<>(List.of(Resource.createInitial(id)));
+        try {
+            var _ = readPartition(base.getManifest().world().getPartition(id), temporaryDirectory, image -> {
+                if (image.resourceId().equals(id)) {
+                    resources.add(image.toResource());
+                }
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return resources.getLast();
+    }
+
     /** Identifies the contents, wherever the files are. */
     String describeContents() {
         int timeline = BackupTimelines.parseNumber(getSeries());
@@ -237,23 +308,25 @@ public final class RestorePoint {
 
     Subtotals readPartition(int partition, Path temporaryDirectory, PartitionFile.ImageConsumer consumer)
             throws IOException {
+        return replayPartition(partition, temporaryDirectory, new PartitionOutput(List.of(), consumer));
+    }
+
+    Subtotals replayPartition(int partition, Path temporaryDirectory, PartitionOutput output) throws IOException {
         var baseCounter = new ItemCounter();
-        var resultCounter = new ItemCounter();
         try (var deltas = new DeltaSorter(temporaryDirectory, SORT_BUFFER_BYTES)) {
             sortDeltas(partition, deltas);
             base.readPartition(partition, image -> {
                 long id = image.resourceId().value();
-                createResources(deltas, id - 1, resultCounter, consumer);
+                createResources(deltas, id - 1, output);
                 Resource resource = image.toResource();
                 baseCounter.addResource(resource);
                 boolean isChanged = deltas.findNextId().equals(OptionalLong.of(id));
                 deltas.applyDeltas(resource);
-                resultCounter.addResource(resource);
-                consumer.accept(isChanged ? ResourceImage.of(resource) : image);
+                output.addResource(resource, isChanged ? Optional.empty() : Optional.of(image));
             });
-            createResources(deltas, Long.MAX_VALUE, resultCounter, consumer);
+            createResources(deltas, Long.MAX_VALUE, output);
         }
-        return new Subtotals(baseCounter.toSubtotal(), resultCounter.toSubtotal());
+        return new Subtotals(baseCounter.toSubtotal(), output.finishPartition());
     }
 
     /** Each file lists the plug-ins at its start too, so the last one decides. */
@@ -264,12 +337,18 @@ public final class RestorePoint {
                 : PluginChoice.FULL_BACKUP.applyRollouts(files.getLast(), statusGetter);
     }
 
+    /** Omits the versions that were replaced before the full backup, which the first file may overlap. */
     private List<String> listPluginVersions() {
-        return changeFiles.stream()
-                .flatMap(file -> file.header().origin().rolloutStarts().stream())
-                .map(RolloutStart::version)
-                .distinct()
-                .toList();
+        var versions = new LinkedHashSet<String>();
+        for (ChangeFile file : changeFiles) {
+            for (RolloutStart rollout : file.header().origin().rolloutStarts().reversed()) {
+                versions.add(rollout.version());
+                if (rollout.position() < base.getManifest().getPosition()) {
+                    break;
+                }
+            }
+        }
+        return List.copyOf(versions);
     }
 
     private BackupSeries getSeries() {
@@ -298,16 +377,13 @@ public final class RestorePoint {
     }
 
     /** Passes on the resources up to {@code maxId} that were first written after the full backup. */
-    private static void createResources(
-            DeltaSorter deltas, long maxId, ItemCounter counter, PartitionFile.ImageConsumer consumer)
-            throws IOException {
+    private static void createResources(DeltaSorter deltas, long maxId, PartitionOutput output) throws IOException {
         for (OptionalLong id = deltas.findNextId();
                 id.isPresent() && id.getAsLong() <= maxId;
                 id = deltas.findNextId()) {
             Resource resource = Resource.createInitial(new ResourceId(id.getAsLong()));
             deltas.applyDeltas(resource);
-            counter.addResource(resource);
-            consumer.accept(ResourceImage.of(resource));
+            output.addResource(resource, Optional.empty());
         }
     }
 }

@@ -22,7 +22,7 @@ import java.util.List;
  * renames, so no node can start on a partial world.
  *
  * @param loadsStores if false, each store waits for a {@link StoreLoader} on its own host
- * @param erasures become the pending erasures of the new directory
+ * @param erasures become the pending erasures of the new directory, whose list also has those of the restored world
  */
 public record Restorer(
         RestorePoint point, BackupTrust trust, boolean loadsStores, ErasureList erasures, ProgressListener progress) {
@@ -43,6 +43,7 @@ public record Restorer(
     /** Returns the settings of the restored world. {@code config} lists the new cluster's hosts and settings. */
     public WorldSettings restoreCluster(ClusterDirectory target, ClusterConfig config) throws IOException {
         var _ = point.requireClusterVersion();
+        LoadPlan plan = LoadPlan.create(point, trust, erasures.listAllIds());
         List<RestorePoint.CodeFile> code = point.listTrustedCode(trust);
         Path stagingDirectory = Path.of(target.root() + ".restoring");
         if (Files.exists(target.root()) && !isResultOf(stagingDirectory, target)) {
@@ -53,12 +54,13 @@ public record Restorer(
         try (var _ = lockStagingDirectory(stagingDirectory)) {
             try {
                 if (!isResultOf(stagingDirectory, target)) {
-                    ClusterDirectory staged = stageCluster(stagingDirectory, restoredConfig, code);
+                    ClusterDirectory staged = stageCluster(stagingDirectory, restoredConfig, code, plan);
                     if (loadsStores) {
                         var _ = new StoreLoader(point, staged).loadStores(progress);
                     }
                     ErasureList.createEmpty(WorldSection.readSettings(staged, staged.loadConfig())
                                     .instanceId())
+                            .withConfirmedIds(point.readErasedPlayerIds(stagingDirectory))
                             .withRequestsOf(erasures)
                             .writeTo(staged.root());
                     DurableFiles.replaceFile(stagingDirectory.resolve(RESULT_FILE_NAME), describeResult(staged));
@@ -119,7 +121,8 @@ public record Restorer(
     }
 
     /** Keeps the cluster of an interrupted restore with the same point and configuration. */
-    private ClusterDirectory stageCluster(Path stagingDirectory, ClusterConfig config, List<RestorePoint.CodeFile> code)
+    private ClusterDirectory stageCluster(
+            Path stagingDirectory, ClusterConfig config, List<RestorePoint.CodeFile> code, LoadPlan plan)
             throws IOException {
         Path stagedRoot = stagingDirectory.resolve("cluster");
         Path requestFile = stagingDirectory.resolve(REQUEST_FILE_NAME);
@@ -129,6 +132,7 @@ public record Restorer(
         String request = point.describeContents() + " cluster_version=" + clusterVersion + " plugin_version="
                 + point.findPluginVersion() + " code_digests="
                 + code.stream().map(RestorePoint.CodeFile::digest).toList() + "\n"
+                + plan.formatText()
                 + config.withBasePort(1).toYaml();
         if (Files.exists(stagedRoot)
                 && Files.exists(requestFile)
@@ -153,7 +157,7 @@ public record Restorer(
         } else {
             new RestoredPlugins(staged).markVerified();
         }
-        new StoreLoader(point, staged).prepareStores();
+        new StoreLoader(point, staged).prepareStores(plan);
         DurableFiles.replaceFile(requestFile, request);
         return staged;
     }

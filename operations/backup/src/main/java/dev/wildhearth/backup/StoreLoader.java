@@ -17,6 +17,7 @@ import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDisk;
 import dev.wildhearth.runtime.disk.ProcessLock;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -67,14 +68,23 @@ public final class StoreLoader {
     }
 
     /** Keeps every store from starting until it is loaded, and records which partitions each gets. */
-    void prepareStores() {
+    void prepareStores(LoadPlan plan) throws IOException {
         Stream.concat(
                         stores.stream().map(directory::getPendingRestoreDirectory),
                         directory.loadConfig().getTargetNodes(Role.COMMITLOG).stream()
                                 .map(directory::getBootstrapDirectory))
                 .forEach(stateDirectory -> InitialMapFile.writeMap(stateDirectory, map));
-        stores.forEach(store -> DurableFiles.replaceFile(
-                directory.getPendingRestoreDirectory(store).resolve(POINT_FILE_NAME), point.describeContents()));
+        for (NodeId store : stores) {
+            Path progressDirectory = directory.getPendingRestoreDirectory(store);
+            plan.writeTo(progressDirectory);
+            DurableFiles.replaceFile(progressDirectory.resolve(POINT_FILE_NAME), describePoint(plan));
+        }
+    }
+
+    /** Release 0.5.0 would load a copy without the bans, and refuses this text. */
+    private String describePoint(LoadPlan plan) {
+        int pendingCount = plan.pendingPlayerIds().size();
+        return point.describeContents() + (pendingCount == 0 ? "" : " pending_erasure_count=" + pendingCount);
     }
 
     /** Loads the stores that wait in this directory, all at once, and returns them. */
@@ -83,6 +93,14 @@ public final class StoreLoader {
         List<NodeId> pendingStores = stores.stream()
                 .filter(store -> Files.exists(directory.getPendingRestoreDirectory(store)))
                 .toList();
+        if (pendingStores.isEmpty()) {
+            return pendingStores;
+        }
+        LoadPlan plan = LoadPlan.readFrom(directory.getPendingRestoreDirectory(pendingStores.getFirst()));
+        for (NodeId store : pendingStores) {
+            requireSamePoint(store, plan);
+        }
+        plan.verifyPoint(point);
         Runnable onLoaded = progress.startPhase(
                 ProgressListener.Phase.RESTORING,
                 pendingStores.stream()
@@ -103,7 +121,7 @@ public final class StoreLoader {
                     tasks.size(),
                     ParallelTasks.CORE_COUNT,
                     index -> loadPartition(
-                            tasks.get(index).getKey(), tasks.get(index).getValue(), onLoaded));
+                            tasks.get(index).getKey(), tasks.get(index).getValue(), plan, onLoaded));
         }
         // The manifest has no census of a part of the world.
         if (subtotals.size() == world.partitionCount()) {
@@ -116,14 +134,18 @@ public final class StoreLoader {
         return pendingStores;
     }
 
-    private Target openTarget(NodeId store, ResourceStack resources) throws IOException {
-        Path progressDirectory = directory.getPendingRestoreDirectory(store);
-        String expectedPoint = DurableFiles.readText(progressDirectory.resolve(POINT_FILE_NAME));
-        if (!expectedPoint.equals(point.describeContents())) {
+    private void requireSamePoint(NodeId store, LoadPlan plan) throws BackupException {
+        String expectedPoint = DurableFiles.readText(
+                directory.getPendingRestoreDirectory(store).resolve(POINT_FILE_NAME));
+        if (!expectedPoint.equals(describePoint(plan))) {
             throw new BackupException(
                     "the cluster was restored from another backup or position: expected=[%s] actual=[%s]"
-                            .formatted(expectedPoint, point.describeContents()));
+                            .formatted(expectedPoint, describePoint(plan)));
         }
+    }
+
+    private Target openTarget(NodeId store, ResourceStack resources) throws IOException {
+        Path progressDirectory = directory.getPendingRestoreDirectory(store);
         ProcessLock lock = ProcessLock.tryAcquire(progressDirectory.resolve("lock"))
                 .orElseThrow(() -> new BackupException("another command is loading the store: id=" + store));
         resources.addResource(lock);
@@ -156,7 +178,7 @@ public final class StoreLoader {
     }
 
     /** Reads {@code partition} once for all of {@code targets} that lack it. */
-    private RestorePoint.Subtotals loadPartition(int partition, List<Target> targets, Runnable onLoaded)
+    private RestorePoint.Subtotals loadPartition(int partition, List<Target> targets, LoadPlan plan, Runnable onLoaded)
             throws IOException {
         try (var resources = new ResourceStack()) {
             var importers = new LinkedHashMap<Target, PartitionImporter>();
@@ -168,20 +190,26 @@ public final class StoreLoader {
                 }
             }
             if (!importers.isEmpty()) {
-                importPartition(partition, importers);
+                importPartition(partition, importers, plan);
             }
         }
         targets.forEach(_ -> onLoaded.run());
         return SUBTOTALS_CODEC.decode(DurableFiles.readBytes(targets.getFirst().getResultFile(partition)));
     }
 
-    private void importPartition(int partition, SequencedMap<Target, PartitionImporter> importers) throws IOException {
+    private void importPartition(int partition, SequencedMap<Target, PartitionImporter> importers, LoadPlan plan)
+            throws IOException {
+        List<ResourceId> bannedRecordIds = plan.pendingPlayerIds().stream()
+                .map(ResourceId::ofPlayer)
+                .filter(recordId -> world.getPartition(recordId) == partition)
+                .toList();
+        var output = new PartitionOutput(bannedRecordIds, image -> {
+            for (PartitionImporter importer : importers.values()) {
+                importer.addResource(image);
+            }
+        });
         RestorePoint.Subtotals subtotals =
-                point.readPartition(partition, importers.firstEntry().getKey().progressDirectory(), image -> {
-                    for (PartitionImporter importer : importers.values()) {
-                        importer.addResource(image);
-                    }
-                });
+                point.replayPartition(partition, importers.firstEntry().getKey().progressDirectory(), output);
         byte[] expectedItems = SUBTOTAL_CODEC.encode(subtotals.result());
         for (Map.Entry<Target, PartitionImporter> entry : importers.entrySet()) {
             if (!Arrays.equals(SUBTOTAL_CODEC.encode(entry.getValue().completeCopy()), expectedItems)) {

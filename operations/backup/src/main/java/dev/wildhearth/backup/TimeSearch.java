@@ -1,13 +1,15 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.RolloutStart;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Finds the restore point of a time in one series. Any clock may have been wrong, so the log leader's clock must have shown
@@ -21,33 +23,48 @@ final class TimeSearch {
         }
     }
 
-    private record Result(long position, PluginChoice plugins) {}
+    /** {@code evidence} has the files that decided on the position and the plug-ins. */
+    private record Result(long position, PluginChoice plugins, List<ChangeFile.Reference> evidence) {}
 
     /** Groups consecutive change files into intervals. */
     private static final class IntervalCollector {
         private final List<Interval> intervals = new ArrayList<>();
-        private final List<Path> pendingFiles = new ArrayList<>();
+        private final List<ChangeFile.Reference> pendingFiles = new ArrayList<>();
         private Interval.Checkpoint checkpoint;
         private boolean hasPendingRecords;
+        private boolean lacksDeployment;
+
+        /** Accepts the plug-ins with which the next file may start. */
+        private Predicate<RolloutStart> isKnownRollout;
 
         IntervalCollector(Manifest base) {
             checkpoint = Interval.Checkpoint.of(base);
+            isKnownRollout = rollout -> rollout.number() <= base.rolloutNumber();
         }
 
         void addFile(ChangeFile file) {
-            pendingFiles.add(file.path());
+            pendingFiles.add(file.toReference());
+            List<RolloutStart> rollouts = file.header().origin().rolloutStarts();
+            lacksDeployment |=
+                    file.signature().isPresent() && !rollouts.stream().limit(1).allMatch(isKnownRollout);
+            isKnownRollout =
+                    rollout -> file.signature().isEmpty() || rollouts.stream().anyMatch(rollout::isSameRollout);
             hasPendingRecords |= file.hasRecords();
             if (file.endsAtHead()) {
                 Interval.Checkpoint next = checkpoint.createNext(file);
-                intervals.add(new Interval(checkpoint, next, List.copyOf(pendingFiles), hasPendingRecords));
+                intervals.add(
+                        new Interval(checkpoint, next, List.copyOf(pendingFiles), hasPendingRecords, lacksDeployment));
                 checkpoint = next;
                 pendingFiles.clear();
                 hasPendingRecords = false;
+                lacksDeployment = false;
             }
         }
 
         List<Interval> listIntervals() {
-            return intervals.isEmpty() ? List.of(new Interval(checkpoint, checkpoint, List.of(), false)) : intervals;
+            return intervals.isEmpty()
+                    ? List.of(new Interval(checkpoint, checkpoint, List.of(), false, false))
+                    : intervals;
         }
     }
 
@@ -96,7 +113,11 @@ final class TimeSearch {
                 }
             }
         }
-        if (results.stream().distinct().count() > 1) {
+        if (results.stream()
+                        .map(result -> Map.entry(result.position(), result.plugins()))
+                        .distinct()
+                        .count()
+                > 1) {
             throw createConflict(
                     "the clocks have shown it more than once",
                     "positions=" + results.stream().map(Result::position).toList());
@@ -104,7 +125,8 @@ final class TimeSearch {
         return results.isEmpty()
                 ? Optional.empty()
                 : Optional.of(series.findPoint(results.getFirst().position())
-                        .withPlugins(results.getFirst().plugins()));
+                        .withTimeResult(
+                                results.getFirst().plugins(), results.getFirst().evidence()));
     }
 
     boolean startsAfterTime() {
@@ -162,7 +184,12 @@ final class TimeSearch {
                                     intervals.get(firstIndex).start().position(),
                                     intervals.get(lastIndex).end().position()));
         }
-        return Optional.of(new Result(window.getPosition(), window.selectPlugins()));
+        // The window's first reading of the clocks is in the interval before it.
+        List<ChangeFile.Reference> evidence =
+                intervals.subList(Math.max(0, startIndex - 1), startIndex + window.getIntervalCount()).stream()
+                        .flatMap(interval -> interval.files().stream())
+                        .toList();
+        return Optional.of(new Result(window.getPosition(), window.selectPlugins(), evidence));
     }
 
     /** Each end of a window needs a second clock: the host's, or that of a batch that is clearly on that side of the time. */

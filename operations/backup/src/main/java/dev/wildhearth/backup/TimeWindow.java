@@ -5,7 +5,6 @@ import static dev.wildhearth.backup.HostTime.TOLERANCE_MILLIS;
 import dev.wildhearth.cluster.log.ArrivalTime;
 import dev.wildhearth.cluster.log.RolloutStart;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,8 +56,8 @@ final class TimeWindow {
         for (Interval interval : intervals) {
             // A file may overlap the full backup or the previous file.
             long afterPosition = interval.start().position();
-            for (Path path : interval.files()) {
-                ChangeFile file = ChangeFile.open(path);
+            for (ChangeFile.Reference reference : interval.files()) {
+                ChangeFile file = reference.openFile();
                 addFile(interval, file, afterPosition);
                 afterPosition = file.getRange().endPosition();
             }
@@ -78,6 +77,10 @@ final class TimeWindow {
         return firstExcludedPosition.orElse(getEnd().position() + 1) - 1;
     }
 
+    int getIntervalCount() {
+        return intervals.size();
+    }
+
     boolean hasExcludedBatch() {
         return firstExcludedPosition.isPresent();
     }
@@ -86,6 +89,9 @@ final class TimeWindow {
     Optional<String> findClockConflict(Set<Long> seriesClockIds) {
         if (intervals.stream().anyMatch(Interval::hasWrongClock)) {
             return Optional.of("the commit log's clock has stepped");
+        }
+        if (intervals.stream().anyMatch(Interval::lacksDeployment)) {
+            return Optional.of("a change file with a deployment is missing or damaged");
         }
         OptionalLong position = LongStream.concat(conflictPosition.stream(), streamUnconfirmedPositions())
                 .min();
@@ -114,8 +120,8 @@ final class TimeWindow {
     PluginChoice selectPlugins() throws IOException {
         PluginChoice choice = PluginChoice.FULL_BACKUP;
         for (Interval interval : intervals) {
-            for (Path path : interval.files()) {
-                choice = choice.applyRollouts(ChangeFile.open(path), start -> getStatus(start, interval));
+            for (ChangeFile.Reference reference : interval.files()) {
+                choice = choice.applyRollouts(reference.openFile(), start -> getStatus(start, interval));
             }
         }
         return choice;

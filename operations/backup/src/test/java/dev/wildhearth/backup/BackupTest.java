@@ -68,7 +68,7 @@ class BackupTest {
         try (Stream<Path> paths = Files.walk(backupDirectory)) {
             files = paths.filter(Files::isRegularFile).toList();
         }
-        assertThat(files).hasSize(10);
+        assertThat(files).hasSize(11);
         for (Path file : files) {
             byte[] original = Files.readAllBytes(file);
             byte[] modified = original.clone();
@@ -148,8 +148,8 @@ class BackupTest {
         HostTime now = HostTime.readClocks();
         var hourLater = new HostTime(now.wallClockMillis(), now.bootId(), now.uptimeMillis() + 3_600_000);
 
-        assertThat(BackupWriter.findResumableBackup(output, now)).isPresent();
-        assertThat(BackupWriter.findResumableBackup(output, hourLater)).isEmpty();
+        assertThat(BackupWriter.findResumableBackup(output, source, now)).isPresent();
+        assertThat(BackupWriter.findResumableBackup(output, source, hourLater)).isEmpty();
     }
 
     @Test

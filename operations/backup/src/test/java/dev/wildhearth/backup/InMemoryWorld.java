@@ -16,6 +16,7 @@ import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDigests;
+import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
@@ -58,6 +59,7 @@ final class InMemoryWorld implements ChangeSource {
     private final AtomicInteger hostBootCount = new AtomicInteger();
     private final ClusterDirectory directory;
     private final Duration batchInterval;
+    private final WorldSettings world;
     private final List<QualifiedPosition> incarnationStarts =
             new CopyOnWriteArrayList<>(List.of(new QualifiedPosition(1, FIRST_INCARNATION)));
     private final List<RolloutStart> rolloutStarts = new CopyOnWriteArrayList<>();
@@ -93,9 +95,40 @@ final class InMemoryWorld implements ChangeSource {
     volatile Runnable onFullBackup = () -> {};
 
     InMemoryWorld(ClusterDirectory directory, Duration batchInterval) {
+        this(directory, batchInterval, WORLD);
+        var _ = TestKeys.createKeys(directory);
+    }
+
+    /** {@code directory} has its keys already, and {@code world} the partitions of {@link #WORLD}. */
+    InMemoryWorld(ClusterDirectory directory, Duration batchInterval, WorldSettings world) {
         this.directory = directory;
         this.batchInterval = batchInterval;
-        var _ = TestKeys.createKeys(directory);
+        this.world = world;
+    }
+
+    /** Appends a batch with the player's tombstone, and its entry in the world's list. */
+    void erasePlayer(long playerId) {
+        Resource counter = readResource(ErasedPlayers.COUNTER_ID);
+        Map<ResourceId, Mutation> mutationsById = Map.of(
+                ErasedPlayers.COUNTER_ID,
+                ErasedPlayers.createIncrement(counter),
+                ErasedPlayers.getOpenPageId(counter),
+                ErasedPlayers.createEntry(playerId),
+                ResourceId.ofPlayer(playerId),
+                new Mutation.SetCustomData(PlayerRecord.ERASED_KEY, new byte[1]));
+        logOffsetsByPosition.put(fetchPosition() + 1, logClockOffset);
+        batches.add(mutationsById.entrySet().stream()
+                .map(entry -> new ResourceDelta(
+                        entry.getKey(),
+                        readResource(entry.getKey()).getVersion() + 1,
+                        new FencingToken(1),
+                        new ResourceDelta.Cause(1, fetchPosition() + 1, 1, 2),
+                        List.of(entry.getValue())))
+                .toList());
+    }
+
+    private Resource readResource(ResourceId id) {
+        return replayBatches(fetchPosition()).getOrDefault(id.value(), Resource.createInitial(id));
     }
 
     @Override
@@ -220,7 +253,7 @@ final class InMemoryWorld implements ChangeSource {
 
     @Override
     public WorldSettings getWorld() {
-        return WORLD;
+        return world;
     }
 
     long fetchPosition() {
@@ -253,7 +286,8 @@ final class InMemoryWorld implements ChangeSource {
 
     @Override
     public Set<Long> readErasedPlayerIds() {
-        return Set.of();
+        return ErasedPlayers.readFrom(readResource(ErasedPlayers.COUNTER_ID), this::readResource)
+                .playerIds();
     }
 
     @Override
@@ -303,12 +337,12 @@ final class InMemoryWorld implements ChangeSource {
     public Manifest writeFullBackup(Path outputDirectory, QualifiedPosition predecessor) throws IOException {
         onFullBackup.run();
         LogHead head = fetchHead();
-        long position = BackupWriter.findInterruptedBackup(outputDirectory)
+        long position = BackupWriter.findInterruptedBackup(outputDirectory, directory)
                 .map(Manifest::getPosition)
                 .orElse(head.position());
         var snapshot = new Snapshot(
                 this,
-                WORLD,
+                world,
                 position,
                 head,
                 readHostTime(),

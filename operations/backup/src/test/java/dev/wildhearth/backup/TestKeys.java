@@ -4,6 +4,8 @@ import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.runtime.tls.Credential;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** The keys that a backup needs in its source directory. */
@@ -19,6 +21,13 @@ final class TestKeys {
                 .issueCredential(NodeRuntime.ADMIN_ID.toString(), List.of())
                 .save(directory.getCredentialFile(NodeRuntime.ADMIN_ID));
         return authority;
+    }
+
+    /** Makes {@code fullBackup} one of release 0.5.0, which promises no signed change files. */
+    static void signAsPreviousRelease(Path fullBackup, ClusterDirectory source) throws IOException {
+        ChecksumList checksums = ChecksumList.readFrom(fullBackup);
+        checksums.digestsByFileName().remove(Backup.SIGNED_CHANGES_FILE_NAME);
+        checksums.writeFiles(BackupSigner.loadFrom(source));
     }
 
     static BackupTrust loadTrust(ClusterDirectory directory) {

@@ -77,13 +77,16 @@ public final class ClusterInitializer {
                 world.generation(),
                 instanceId);
         WorldSection.recordIdentity(directory, newWorld);
+        ErasureList.initializeList(directory.root(), instanceId);
         directory.saveConfig(config.withSection(WorldSection.NAME, newWorld));
         DurableFiles.deleteRecursively(markerFile);
     }
 
     private static void requireNewDirectory(ClusterDirectory directory, ClusterConfig config) {
         Stream.concat(
-                        Stream.of(directory.getTrustedCertificatesFile()),
+                        Stream.of(
+                                directory.getTrustedCertificatesFile(),
+                                directory.root().resolve(ErasureList.FILE_NAME)),
                         config.getAllNodes().stream().map(directory::getDataDirectory))
                 .filter(path -> Files.isRegularFile(path) || !DurableFiles.isAbsentOrEmpty(path))
                 .findFirst()

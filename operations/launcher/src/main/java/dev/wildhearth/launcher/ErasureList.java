@@ -8,6 +8,7 @@ import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
+import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.world.ResourceId;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 public record ErasureList(SortedSet<Long> instanceIds, SortedSet<Long> playerIds, SortedSet<Long> pendingPlayerIds) {
     public static final String FILE_NAME = "erasures.json";
 
+    private static final String LOCK_FILE_NAME = ".erasures.lock";
     private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -47,13 +49,11 @@ public record ErasureList(SortedSet<Long> instanceIds, SortedSet<Long> playerIds
         return new ErasureList(new TreeSet<>(Set.of(instanceId)), new TreeSet<>(), new TreeSet<>());
     }
 
-    /** {@code path} is a list, or a directory with one. A cluster directory without the file has an empty list. */
+    /** {@code path} is a list, or a directory with one. */
     public static Optional<ErasureList> findList(Path path) {
         Path file = Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
         if (!Files.isRegularFile(file)) {
-            return WorldSection.findInstanceId(new ClusterDirectory(path)).stream()
-                    .mapToObj(ErasureList::createEmpty)
-                    .findFirst();
+            return Optional.empty();
         }
         try {
             return Optional.of(MAPPER.readerFor(ErasureList.class).<ErasureList>readValue(DurableFiles.readText(file)));
@@ -65,9 +65,29 @@ public record ErasureList(SortedSet<Long> instanceIds, SortedSet<Long> playerIds
         }
     }
 
+    /**
+     * Returns the empty list of an administrator's directory that has never had the file, which release 0.5.0 writes only
+     * at the first erasure. Every write leaves the lock file, so a deleted list does not count as empty.
+     */
+    public static Optional<ErasureList> findUnwrittenList(Path path) {
+        var directory = new ClusterDirectory(path);
+        return Files.exists(directory.getCredentialFile(NodeRuntime.ADMIN_ID))
+                        && Files.notExists(path.resolve(LOCK_FILE_NAME))
+                ? WorldSection.findInstanceId(directory).stream()
+                        .mapToObj(ErasureList::createEmpty)
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    /** Writes an empty list for a new world, in place of any other. */
+    static void initializeList(Path directory, long instanceId) {
+        DurableFiles.deleteRecursively(directory.resolve(FILE_NAME));
+        updateList(directory, instanceId, UnaryOperator.identity());
+    }
+
     /** Replaces the list of {@code directory}, unless {@code change} returns an equal one. Concurrent commands take turns. */
     public static void updateList(Path directory, long instanceId, UnaryOperator<ErasureList> change) {
-        Path lockFile = directory.resolve(".erasures.lock");
+        Path lockFile = directory.resolve(LOCK_FILE_NAME);
         try (var _ = Polling.waitForValue(
                 () -> ProcessLock.tryAcquire(lockFile),
                 LOCK_TIMEOUT,

@@ -20,7 +20,7 @@ public record Ban(long endUnixMillis, boolean suspendsMachines, String reason, l
 
     public static final long PERMANENT = Long.MAX_VALUE;
 
-    /** Refuses each login of an erased player. It is not stored, so no unban lifts it. */
+    /** Refuses each login of an erased player. A tombstone does not store it, so no unban lifts it. */
     public static final Ban ERASED = new Ban(PERMANENT, false, "this player was erased");
 
     /** The client id of a record whose connection a ban or kick has ended. No client may use it. */

@@ -72,11 +72,11 @@ public final class BackupCommand {
                     @Nullable
                     Path authorityFile)
             throws IOException {
-        BackupTrust trust = authorityFile == null ? BackupTrust.ANY_CODE : BackupTrust.loadAuthorities(authorityFile);
+        BackupTrust trust = authorityFile == null ? BackupTrust.NO_CODE : BackupTrust.loadAuthorities(authorityFile);
         var timelines = new BackupTimelines(backupDirectory);
         if (!timelines.hasSeries()) {
             Backup backup = Backup.open(backupDirectory);
-            RestorePoint.of(backup).verifySignatures(trust);
+            var _ = RestorePoint.of(backup).verifySignatures(trust);
             printSummary(
                     backupDirectory,
                     backup.getManifest(),
@@ -89,7 +89,7 @@ public final class BackupCommand {
                 getOutput().printf("Timeline %d:%n", BackupTimelines.parseNumber(series));
             }
             try {
-                verifySeries(series, trust);
+                verifySeries(backupDirectory, series, trust);
             } catch (IOException e) {
                 // A running continuous backup deletes a whole timeline once a later one has an expired full backup.
                 if (series.equals(allSeries.getLast()) || !series.wasPruned()) {
@@ -100,7 +100,7 @@ public final class BackupCommand {
         }
     }
 
-    private void verifySeries(BackupSeries series, BackupTrust trust) throws IOException {
+    private void verifySeries(Path backupDirectory, BackupSeries series, BackupTrust trust) throws IOException {
         List<RestorePoint> points = series.listEndPoints();
         Optional<Census> census = Optional.empty();
         long endPosition = points.getFirst().getBase().getManifest().getPosition();
@@ -112,16 +112,26 @@ public final class BackupCommand {
                                 "Gap, which cannot be restored: after_position=%d before_position=%d%n",
                                 endPosition, manifest.getPosition());
             }
-            point.verifySignatures(trust);
+            warnOfUnsignedFiles(point.verifySignatures(trust));
             census = point.verifyUnlessPruned(new ProgressPrinter(getOutput()));
             census.ifPresent(verified -> printSummary(point.getBase().getDirectory(), manifest, verified));
             endPosition = point.getPosition();
         }
         if (census.isEmpty()) {
             // Even the last point was pruned, so the series now consists of newer files.
-            verifySeries(series, trust);
+            verifySeries(backupDirectory, series, trust);
         }
         series.requireUsableFullBackups();
+        LaterErasures.verifySeriesList(points.getLast(), backupDirectory, trust);
+    }
+
+    private void warnOfUnsignedFiles(int fileCount) {
+        if (fileCount > 0) {
+            getOutput()
+                    .println(
+                            "Warning: change files of release 0.5.0 or earlier have no signature, so nothing proves that they are unaltered: file_count="
+                                    + fileCount);
+        }
     }
 
     @Command(name = "restore", description = "Creates the new cluster directory DIR from a backup.")
@@ -153,7 +163,8 @@ public final class BackupCommand {
                 throw new ConfigurationException(String.valueOf(e.getMessage()), e);
             }
         });
-        LaterErasures erasures = erasureOptions.findErasures(point, moment.getBackupDirectory());
+        warnOfUnsignedFiles(point.requireTrustedData(trust));
+        LaterErasures erasures = erasureOptions.findErasures(point, moment.getBackupDirectory(), trust);
         WorldSettings world = new Restorer(
                         point, trust, !loadsOnHosts, erasures.list(), new ProgressPrinter(getOutput()))
                 .restoreCluster(target, config);
@@ -170,6 +181,9 @@ public final class BackupCommand {
                         world.generation(),
                         TokenIssuer.formatAudience(world.instanceId()),
                         point.getPosition());
+        if (!trust.hasAuthorities()) {
+            getOutput().println("Nothing proves that this backup is unaltered. --authority checks who has signed it.");
+        }
         printErasures(erasures);
         directoryOption.printZoneWarnings(target.loadConfig());
     }
@@ -186,7 +200,7 @@ public final class BackupCommand {
         if (playerCount > 0) {
             getOutput()
                     .println(
-                            "`cluster up` applies them. On several machines, run `player sync-erasures` before players return.");
+                            "They are banned until `cluster up` applies the erasures. On several machines, run `player sync-erasures` before players return.");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.backup;
 
+import dev.wildhearth.backup.BackupTrust;
 import dev.wildhearth.backup.LaterErasures;
 import dev.wildhearth.backup.RestorePoint;
 import java.io.IOException;
@@ -16,7 +17,8 @@ final class ErasureOptions {
         @Option(
                 names = "--erasures",
                 paramLabel = "PATH",
-                description = "An erasures.json, or a cluster directory or continuous backup with one. Repeatable.")
+                description =
+                        "An erasures.json, or an administrator's directory or continuous backup with one. Repeatable.")
         List<Path> sources = new ArrayList<>();
 
         @Option(
@@ -28,8 +30,8 @@ final class ErasureOptions {
     @CommandLine.ArgGroup
     private @Nullable Choice choice;
 
-    LaterErasures findErasures(RestorePoint point, Path backupDirectory) throws IOException {
+    LaterErasures findErasures(RestorePoint point, Path backupDirectory, BackupTrust trust) throws IOException {
         Choice selected = choice == null ? new Choice() : choice;
-        return LaterErasures.findErasures(point, backupDirectory, selected.sources, selected.acceptsUnknown);
+        return LaterErasures.findErasures(point, backupDirectory, trust, selected.sources, selected.acceptsUnknown);
     }
 }

@@ -17,7 +17,7 @@ final class TrustOptions {
 
         @Option(
                 names = "--accept-unsigned",
-                description = "Runs the backup's jars and cluster file without proof of their origin.")
+                description = "Uses the backup's data, jars and cluster file without proof of their origin.")
         boolean acceptsUnsigned;
     }
 

@@ -185,6 +185,10 @@ class PlayerDataIT {
                 .contains("player_count=1");
         try (var cluster = new RunningCluster(restored)) {
             assertThat(cluster.runCommand("cluster status").assertSuccess()).contains("erasures are pending");
+            assertThat(cluster.sendHello(cluster.issueToken(42), ByteString.EMPTY)
+                            .getDisconnect()
+                            .getCode())
+                    .isEqualTo(Disconnect.Code.BANNED);
             assertThat(cluster.runCommand("cluster up --no-console").assertSuccess())
                     .contains("newly_erased_player_ids=[42]");
             assertErased(cluster);
@@ -217,7 +221,7 @@ class PlayerDataIT {
             assertThat(cluster.runCommand("player export --player 42").assertSuccess())
                     .contains("audit_trimmed_until");
             cluster.runCommand("player erase --player 42 --apply").assertFailure("required_version=2");
-            assertThat(root.resolve(ErasureList.FILE_NAME)).doesNotExist();
+            assertThat(ErasureList.findList(root).orElseThrow().listAllIds()).isEmpty();
             cluster.runCommand("cluster finalize").assertSuccess();
 
             // This store receives the erasure from the log or a peer, and is then one of only two copies.
