@@ -1,5 +1,6 @@
 package dev.wildhearth.backup;
 
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.runtime.config.ClusterConfig;
@@ -118,6 +119,14 @@ public final class Backup {
     /** Returns false for a backup of release 0.5.0 or earlier, whose change files and erasures have no signatures. */
     public boolean requiresSignedChanges() {
         return checksums.digestsByFileName().containsKey(SIGNED_CHANGES_FILE_NAME);
+    }
+
+    /** Returns the world time with which a restore has created the source cluster, or 0. It holds until a worker's first session. */
+    long readInitialWorldMillis() throws IOException {
+        return new YAMLMapper()
+                .readTree(checksums.readText(CONFIG_FILE_NAME))
+                .at("/lock/initial_world_time_millis")
+                .asLong(0);
     }
 
     /** Verifies the files that a restore does not read. */

@@ -271,7 +271,7 @@ record ChangeFile(Path path, Header header, Optional<ChangeSignature> signature,
                 default -> HEADER_CODEC.decode(encoding);
             };
             String signedText =
-                    signature.map(signed -> signed.signedText().text()).orElse("");
+                    signature.map(signed -> signed.signedText().getText()).orElse("");
             return new ChangeFile(path, header, signature, Digests.computeDigest(headerDigest + signedText));
         }
     }

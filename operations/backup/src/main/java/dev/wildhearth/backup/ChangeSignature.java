@@ -45,7 +45,7 @@ record ChangeSignature(
 
     /** The result is empty if the text is malformed. The signer is not checked. */
     static Optional<ChangeSignature> parse(SignedText signedText) {
-        Matcher matcher = TEXT_PATTERN.matcher(signedText.text());
+        Matcher matcher = TEXT_PATTERN.matcher(signedText.getText());
         if (!matcher.matches()) {
             return Optional.empty();
         }

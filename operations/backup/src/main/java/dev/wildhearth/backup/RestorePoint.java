@@ -15,6 +15,7 @@ import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -104,10 +105,18 @@ public final class RestorePoint {
     }
 
     /** Returns the world time from which a restored world continues, or 0 if the backup has none. */
-    long getWorldMillis() {
-        return changeFiles.stream()
+    long getWorldMillis() throws IOException {
+        long worldMillis = changeFiles.stream()
                 .mapToLong(file -> file.header().origin().worldMillis())
                 .reduce(base.getManifest().worldTimeMillis(), Math::max);
+        return worldMillis > 0 ? worldMillis : base.readInitialWorldMillis();
+    }
+
+    /** Returns the time at which the last file that this point needs ends, by the commit log's clock. */
+    public Instant getFilesEndTime() {
+        return changeFiles.isEmpty()
+                ? base.getManifest().getCreationTime()
+                : Instant.ofEpochMilli(changeFiles.getLast().getRange().endMillis());
     }
 
     /** Returns the cluster version with which a restored cluster starts, and fails if this release lacks it. */

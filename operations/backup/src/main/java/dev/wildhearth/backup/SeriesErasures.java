@@ -53,7 +53,8 @@ record SeriesErasures(Path directory, long instanceId) {
                             .or(() -> signedList),
                     new TreeSet<>());
         }
-        SortedSet<Long> unsignedIds = unsignedList.map(ErasureList::listAllIds).orElseGet(TreeSet::new);
+        var unsignedIds = new TreeSet<Long>();
+        unsignedList.map(ErasureList::listAllIds).ifPresent(unsignedIds::addAll);
         signedList.map(ErasureList::listAllIds).ifPresent(unsignedIds::removeAll);
         return new Contents(signedList, unsignedIds);
     }

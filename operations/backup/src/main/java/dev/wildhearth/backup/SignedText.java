@@ -6,12 +6,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A text that is stored after its signature, so that one write replaces both. The first word of each text names its purpose,
  * so a signature is valid for no other.
  */
-record SignedText(String signature, String text) {
+final class SignedText {
+    private final String signature;
+    private final String text;
+
+    /** Null until the first verification. A restore checks each of thousands of files several times. */
+    private volatile @Nullable Verification verification;
+
+    private record Verification(Optional<X509Certificate> signer) {}
+
+    private SignedText(String signature, String text) {
+        this.signature = signature;
+        this.text = text;
+    }
+
     static SignedText create(BackupSigner signer, String text) {
         return new SignedText(signer.signText(text), text);
     }
@@ -27,7 +41,16 @@ record SignedText(String signature, String text) {
     }
 
     Optional<X509Certificate> findSigner() {
-        return BackupSigner.findSigner(text, signature);
+        Verification result = verification;
+        if (result == null) {
+            result = new Verification(BackupSigner.findSigner(text, signature));
+            verification = result;
+        }
+        return result.signer();
+    }
+
+    String getText() {
+        return text;
     }
 
     /** Returns the rest of the text, if it starts with {@code prefix} and {@code trust} accepts its signer. */

@@ -51,8 +51,9 @@ class RestoredErasuresTest {
 
     @BeforeEach
     void createWorld() {
-        config = new ClusterSpec(3, 3, 1, 1, 3, 16_000, false, Map.of("world.partition_count", "4"))
-                .createConfig(root.resolve("cluster.yaml"));
+        config = new ClusterSpec(3, 3, 1, 1, 3, 16_000, false, Map.of())
+                .createConfig(root.resolve("cluster.yaml"))
+                .withField("world.partition_count", "4");
         startWorld(ClusterInitializer.initializeCluster(createPath(), config, 2), 2, Set.of());
     }
 
@@ -145,6 +146,31 @@ class RestoredErasuresTest {
                         && player.isErased() != Ban.readFrom(player).equals(Optional.of(Ban.ERASED)))
                 .map(Resource::getId)
                 .containsExactlyInAnyOrderElementsOf(recordIds);
+    }
+
+    /** The log knows no world time before a worker's first session. */
+    @Test
+    void keepsWorldTimeOfRestoredClusterThatNoWorkerHasJoined() throws IOException {
+        ClusterDirectory source = world.getDirectory();
+        source.saveConfig(source.loadConfig().withField("lock.initial_world_time_millis", "1234"));
+        Path path = createPath();
+        var _ = new BackupWriter(new InMemorySnapshot(world.getWorld(), 10, 0, 0), source, 1 << 20, 1, (_, _, _) -> {})
+                .writeBackup(path);
+
+        assertThat(RestorePoint.of(Backup.open(path)).getWorldMillis()).isEqualTo(1234);
+    }
+
+    @Test
+    void initializesNoWorldOverListedErasures() throws IOException {
+        Path directory = createPath();
+        ErasureList.createEmpty(5).withConfirmedIds(Set.of(1L)).writeTo(directory);
+        assertThatThrownBy(() -> ClusterInitializer.initializeCluster(directory, config))
+                .hasMessageContaining(ErasureList.FILE_NAME);
+
+        ErasureList.createEmpty(5).writeTo(directory);
+        assertThat(readList(ClusterInitializer.initializeCluster(directory, config))
+                        .instanceIds())
+                .doesNotContain(5L);
     }
 
     /** The test runs in any locale, so it also uses a character that none can encode. */

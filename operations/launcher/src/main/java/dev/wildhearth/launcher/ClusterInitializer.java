@@ -84,15 +84,20 @@ public final class ClusterInitializer {
 
     private static void requireNewDirectory(ClusterDirectory directory, ClusterConfig config) {
         Stream.concat(
-                        Stream.of(
-                                directory.getTrustedCertificatesFile(),
-                                directory.root().resolve(ErasureList.FILE_NAME)),
+                        Stream.of(directory.getTrustedCertificatesFile()),
                         config.getAllNodes().stream().map(directory::getDataDirectory))
                 .filter(path -> Files.isRegularFile(path) || !DurableFiles.isAbsentOrEmpty(path))
                 .findFirst()
                 .ifPresent(path -> {
                     throw new ConfigurationException("directory already holds a cluster: existing_path=" + path);
                 });
+        if (ErasureList.findList(directory.root())
+                .filter(list -> !list.listAllIds().isEmpty())
+                .isPresent()) {
+            throw new ConfigurationException(
+                    "directory lists the erased players of another world, whose restores need them; move the file away: existing_path="
+                            + directory.root().resolve(ErasureList.FILE_NAME));
+        }
     }
 
     private static void bootstrapGroup(

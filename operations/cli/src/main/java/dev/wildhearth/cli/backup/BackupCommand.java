@@ -181,6 +181,7 @@ public final class BackupCommand {
                         world.generation(),
                         TokenIssuer.formatAudience(world.instanceId()),
                         point.getPosition());
+        getOutput().println("The files that were used end at " + point.getFilesEndTime());
         if (!trust.hasAuthorities()) {
             getOutput().println("Nothing proves that this backup is unaltered. --authority checks who has signed it.");
         }
