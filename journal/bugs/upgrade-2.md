@@ -8,8 +8,8 @@ upgrade-2: every node activated the version that the tool had learned, or nodes 
 **Cause.** A tool announced its version and its log position as a node does. By the code, the console's placement version also made the lock service assume that it had lost state.
 
 **Fix.** Nodes ignore a tool's log position and placement version, and refuse a connection on which it announces a higher cluster version.
-Nodes of 0.5.0 do none of that, so tools also stop sending such values. See the [design](../design/tools-are-no-witnesses.md).
+Nodes of 0.5.0 do none of that, so tools also stop sending such values. A tool's own version follows a rollback of the log. See the [design](../design/tools-are-no-witnesses.md).
 
 **Cost.** A tool fetches the whole placement from each new lock leader. A request that needs a new version fails on a wiped node until that node has met a peer.
 
-**Tests.** `ClusterVersionTest.toolChangesNoNodeThatIsBehindIt` and `refusesAdditionOfToolUntilItHasTheVersion`, and `RunningToolRollbackTest`.
+**Tests.** `ClusterVersionTest.toolChangesNoNodeThatIsBehindIt`, `refusesAdditionOfToolUntilItHasTheVersion` and `toolReturnsToVersionOfRolledBackLog`, and `RunningToolRollbackTest`.

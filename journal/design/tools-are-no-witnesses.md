@@ -17,7 +17,8 @@ A node must still never decode a message of a version that it has not stored. An
 
 For positions and placement versions, both sides changed: nodes ignore those of tools, and tools send none.
 
-## Left open
+## What the first design missed
 
-A tool keeps the highest version that it has seen, and `backup follow` records it in its files. If disks go back across a finalization and lose no log position that the backup has,
-the command keeps running, and a restore of its later files has the higher version.
+A tool kept the highest version that it had seen, and `backup follow` records that in its files. I expected it to exit at every rollback. But a finalization and a restart take no log position,
+so in a run with an idle world it continued, and a restore of its later files would have been finalized. A tool's version now falls once most log replicas announce a lower one.
+The log decides because a tool stays connected to all of its replicas, and every record has passed through it.

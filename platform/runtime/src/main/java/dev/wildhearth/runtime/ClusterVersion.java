@@ -5,7 +5,9 @@ import dev.wildhearth.codec.VersionGate;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,9 @@ public final class ClusterVersion implements VersionGate.Policy {
 
     /** In a tool, the highest version that was required since {@link #startMessage}. Only the event loop uses it. */
     private int messageVersion = VersionGate.BASE_VERSION;
+
+    /** In a tool, the latest announcement of each replica of the commit log. Only the event loop uses it. */
+    private final Map<NodeId, Integer> versionsByLogReplica = new HashMap<>();
 
     /** Why this node cannot follow the cluster version that a peer has announced. */
     private volatile @Nullable String problem;
@@ -176,6 +181,9 @@ public final class ClusterVersion implements VersionGate.Policy {
             return Optional.of("a tool needs a higher cluster version: peer=%s required_version=%d cluster_version=%d"
                     .formatted(peer, received.activeVersion(), getActiveVersion()));
         }
+        if (isTool() && peer.role() == Role.COMMITLOG) {
+            followRollback(peer, received.activeVersion());
+        }
         int version = Math.max(announcement.activeVersion(), received.activeVersion());
         Release peerRelease = received.release();
         if (!release.supportsVersion(version)) {
@@ -197,6 +205,19 @@ public final class ClusterVersion implements VersionGate.Policy {
             String reason = "cannot store the cluster version: cluster_version=%d cause=%s".formatted(version, e);
             problem = reason;
             return Optional.of(reason);
+        }
+    }
+
+    /** Lowers a tool's version once most of the log's replicas have returned to {@code version}. One alone may be wiped. */
+    private void followRollback(NodeId replica, int version) {
+        Integer previousVersion = versionsByLogReplica.put(replica, version);
+        long replicaCount = versionsByLogReplica.values().stream()
+                .filter(announced -> announced == version)
+                .count();
+        if (previousVersion != null
+                && previousVersion > version
+                && replicaCount > Math.max(1, versionsByLogReplica.size() / 2)) {
+            activeVersion = version;
         }
     }
 

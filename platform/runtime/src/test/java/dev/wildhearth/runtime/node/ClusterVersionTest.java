@@ -25,6 +25,7 @@ import dev.wildhearth.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -215,6 +216,21 @@ class ClusterVersionTest {
         getVersion(server).activateVersion(2);
         connectAndSend(tool, protocol, recorder, new Addition(7));
         assertThat(recorder.takeEvent()).isEqualTo("received");
+    }
+
+    /** A continuous backup would otherwise record the higher version, and finalize the clusters restored from it. */
+    @Test
+    void toolReturnsToVersionOfRolledBackLog() {
+        ClusterVersion tool = ClusterVersion.createForTool(NEW);
+        var activeVersions = new ArrayList<Integer>();
+        for (String step : List.of("0=2", "1=2", "2=2", "0=1", "0=2", "1=1", "2=1", "0=1", "1=2")) {
+            var announcement = new ClusterVersion.Announcement(NEW, step.charAt(2) - '0');
+            assertThat(tool.receiveAnnouncement(NodeId.parse("commitlog-" + step.charAt(0)), announcement))
+                    .isEmpty();
+            activeVersions.add(tool.getActiveVersion());
+        }
+
+        assertThat(activeVersions).containsExactly(2, 2, 2, 2, 2, 2, 1, 1, 2);
     }
 
     private void assertRefusal(NodeRuntime client, NodeRuntime unsupportedNode, String expectedProblem)

@@ -41,6 +41,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -221,16 +222,21 @@ class BackupIT {
         NodeId store = NodeId.parse("chunkstore-1");
         for (int partition = 0; partition < snapshot.world().partitionCount(); partition++) {
             int index = partition;
-            var page = new CompletableFuture<StoreAdminProtocol.DigestPage>();
-            Polling.waitUntil(
-                    () -> snapshot.session()
-                            .getStoreClient()
-                            .listDigests(store, index, snapshot.position(), 0)
-                            .handle((result, failure) -> failure == null && page.complete(result))
-                            .join(),
-                    RunningCluster.TIMEOUT,
-                    () -> "no digests: partition=" + index);
-            page.join().digests().forEach(digest -> digests.put(digest.resourceId(), digest));
+            Optional<Long> nextKey = Optional.of(0L);
+            while (nextKey.isPresent()) {
+                long startKey = nextKey.get();
+                var page = new CompletableFuture<StoreAdminProtocol.DigestPage>();
+                Polling.waitUntil(
+                        () -> snapshot.session()
+                                .getStoreClient()
+                                .listDigests(store, index, snapshot.position(), startKey)
+                                .handle((result, failure) -> failure == null && page.complete(result))
+                                .join(),
+                        RunningCluster.TIMEOUT,
+                        () -> "no digests: partition=" + index);
+                page.join().digests().forEach(digest -> digests.put(digest.resourceId(), digest));
+                nextKey = page.join().nextKey();
+            }
         }
         return digests;
     }
