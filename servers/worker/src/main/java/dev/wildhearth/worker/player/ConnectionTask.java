@@ -338,38 +338,40 @@ final class ConnectionTask extends PlayerTask {
         if (logsOut && player.getClientId() == Ban.NO_CLIENT_ID) {
             // A ban or kick has ended the last connection, which need not be that of the request.
             return save.epoch() == player.getEpoch() - 1
-                    ? tryLogOut(player, position, save.teleportNumber())
-                    : tryLogOut(player, getSavedPosition(player), 0);
+                    ? tryLogOut(player, position, save.teleportNumber(), List.of())
+                    : tryLogOut(player, getSavedPosition(player), 0, List.of());
         }
         commitSuperseded();
         return true;
     }
 
+    /** A connection whose first reply was lost can have both a committed login and one under way. */
     private boolean tryAbortLogin(PlayerRequest.AbortLogin abort, PlayerRecord player) {
-        if (isLogoutDue(player) && SessionMarker.readFrom(player).orElseThrow().hasConnection(abort.connectionId())) {
-            return tryLogOut(player, getSavedPosition(player), 0);
-        }
-        var changes = new ArrayList<ResourceChange>(1);
-        if (engine.getRules().hasSessionRules()
+        boolean needsFence = engine.getRules().hasSessionRules()
                 && player.getEpoch() == abort.expectedEpoch()
                 && !player.isErased()
-                && !AbortedLogins.containsConnection(player, abort.connectionId())) {
-            ResourceChange.applyMutation(changes, player, AbortedLogins.createAddition(player, abort.connectionId()));
+                && !AbortedLogins.containsConnection(player, abort.connectionId());
+        List<Mutation> fence =
+                needsFence ? List.of(AbortedLogins.createAddition(player, abort.connectionId())) : List.of();
+        if (isLogoutDue(player) && SessionMarker.readFrom(player).orElseThrow().hasConnection(abort.connectionId())) {
+            return tryLogOut(player, getSavedPosition(player), 0, fence);
         }
+        var changes = new ArrayList<ResourceChange>(1);
+        fence.forEach(mutation -> ResourceChange.applyMutation(changes, player, mutation));
         commitChanges(changes, 0, 0, _ -> new PlayerReply.LoggedOut(abort.requestId()));
         return true;
     }
 
     /** Runs the logout rules without saving a position. Returns false if they need other resources. */
-    private boolean tryLogOut(PlayerRecord player, BlockPosition position, long completedTeleportNumber) {
+    private boolean tryLogOut(
+            PlayerRecord player, BlockPosition position, long completedTeleportNumber, List<Mutation> otherMutations) {
+        var mutations = new ArrayList<>(otherMutations);
+        mutations.add(SessionMarker.REMOVAL);
         return tryRunRules(
                 new RuleSelection(false, true, false, position),
                 List.of(),
                 completedTeleportNumber,
-                () -> commitWithRules(
-                        player,
-                        () -> List.of(SessionMarker.REMOVAL),
-                        _ -> new PlayerReply.LoggedOut(request.requestId())));
+                () -> commitWithRules(player, () -> mutations, _ -> new PlayerReply.LoggedOut(request.requestId())));
     }
 
     /** {@code player} has logged in, which sets a travel origin. */

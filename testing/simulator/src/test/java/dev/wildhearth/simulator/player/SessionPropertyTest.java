@@ -71,6 +71,7 @@ class SessionPropertyTest {
         scenarios.put("ban and undo", this::banAndUndo);
         scenarios.put("undo of a logout", this::undoLogout);
         scenarios.put("aborted logins", this::abortLogins);
+        scenarios.put("lost replies to logins", this::loseLoginReplies);
         scenarios.put("logout without workers", this::logOutWithoutWorkers);
         scenarios.put("reconnection", this::reconnectClient);
         scenarios.put("gateway crash", this::crashGateway);
@@ -171,6 +172,21 @@ class SessionPropertyTest {
             String events = readText(EVENTS_KEY).substring(expectedEvents.length());
             assertThat(events).as("delayMillis=%d", delayMillis).isIn("", LOGIN + LOGOUT);
             expectedEvents.append(events);
+        }
+    }
+
+    /** The workers crash at some stage of the login, also between its commit and its reply. */
+    private void loseLoginReplies() {
+        for (int delayMillis = 4; delayMillis < 20; delayMillis += 1 + random.nextInt(2)) {
+            client = cluster.startClient(PLAYER_ID, random.nextInt(2));
+            cluster.runMillis(delayMillis);
+            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::crashProcess);
+            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::ensureRunning);
+            cluster.waitUntil(client.getSdk()::isConnected);
+            expectedEvents.append(LOGIN);
+            logOut();
+            cluster.runMillis(4000);
+            assertThat(readText(EVENTS_KEY)).as("delayMillis=%d", delayMillis).isEqualTo(expectedEvents.toString());
         }
     }
 
