@@ -8,6 +8,7 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.StoreIdentity;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -135,6 +136,41 @@ class RecoveryTest {
         assertThat(store.rows.readValue(Table.HEADER, 0, 0)).isEmpty();
         assertThat(store.rows.scanRows(Table.STATE, 0, 0, 1)).isEmpty();
         cluster.assertMatchesLog(cluster.stores.get(3));
+    }
+
+    @Test
+    @KnownBug(id = "store-40", failure = "rows of a moved partition")
+    void fullStoreDeletesCopiesThatOthersHaveTakenOver() throws IOException {
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+        assertThat(store.rows.scanRows(Table.STATE, 0, 0, 1)).isNotEmpty();
+        store.getMemoryRows().setFull(true);
+        cluster.commitRandomEdits(100);
+        cluster.waitUntil(() -> store.getMetric("store_write_failures_total") > 0);
+
+        cluster.stores.forEach(other -> other.view.setStores(1, 2, 3));
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(store.rows.scanRows(Table.STATE, 0, 0, 1))
+                .as("rows of a moved partition")
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "store-40", failure = "copied partitions")
+    void newStoreCopiesPartitionsFromFullStores() {
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+        cluster.stores.subList(0, 3).forEach(other -> other.getMemoryRows().setFull(true));
+        cluster.commitRandomEdits(100);
+        StoreCluster.Store newStore = cluster.stores.get(3);
+
+        cluster.stores.forEach(other -> other.view.setJoiningStore(newStore.node.getId()));
+        cluster.simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(newStore.getMetric("store_partition_copies_total"))
+                .as("copied partitions")
+                .isEqualTo(StoreCluster.WORLD.partitionCount());
     }
 
     @Test

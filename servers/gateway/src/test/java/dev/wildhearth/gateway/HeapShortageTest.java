@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HeapShortageTest {
@@ -80,6 +81,30 @@ class HeapShortageTest {
 
         recordLiveHeap(50);
         fixture.waitUntil(() -> traveler.chunks.size() == 81);
+    }
+
+    @Test
+    @KnownBug(id = "hang-41", failure = "subscribed chunks")
+    void loadsOnlyNearEntitiesWhileExhausted() {
+        var load = new EntityLoad(fixture, 4, 1);
+        TestClient traveler = fixture.createClient("1 teleport");
+        traveler.hello
+                .setViewRadiusChunks(4)
+                .addFeatures(Feature.ENTITIES)
+                .setPosition(Position.newBuilder().setX(256).setZ(256));
+        traveler.logIn(0);
+
+        recordLiveHeap(60);
+        traveler.moveTo(SPAWN);
+        fixture.runMillis(2000);
+
+        assertThat(getMetric("gateway_subscribed_chunks"))
+                .as("subscribed chunks")
+                .isEqualTo(25);
+        assertThat(traveler.received.getEntityUpdates().getUpdatesCount()).isEqualTo(25);
+
+        recordLiveHeap(50);
+        fixture.waitUntil(() -> traveler.received.getEntityUpdates().getUpdatesCount() == load.motions.size());
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.SlowNodes;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
@@ -160,6 +161,21 @@ class RedirectTest {
         assertThat(client.received.getRedirectAddress()).isEqualTo("gateway-1");
         fixture.runMillis(2500);
         assertThat(client.received.getDisconnect().getIsPaced()).isTrue();
+    }
+
+    @Test
+    @KnownBug(id = "operator-27", failure = "redirect address")
+    void stoppingGatewayRedirectsToGatewayThatIsStillFilling() {
+        setShares(
+                new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, AVAILABLE),
+                new GatewayPlan.Share(SECOND_GATEWAY, 0, false, AVAILABLE));
+        TestClient client = createRedirectableClient("1", 0).logIn(0);
+
+        fixture.gateways.get(0).stop(() -> {});
+        fixture.runMillis(1000);
+
+        assertThat(client.received.getRedirectAddress()).as("redirect address").isEqualTo("gateway-1");
+        assertThat(client.isClosed).isFalse();
     }
 
     @Test

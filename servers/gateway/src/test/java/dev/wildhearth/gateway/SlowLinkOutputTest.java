@@ -1,0 +1,162 @@
+package dev.wildhearth.gateway;
+
+import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
+import static dev.wildhearth.gateway.ShapedLink.ONE_MEGABIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.EntityView;
+import dev.wildhearth.cluster.edit.MessageProtocol;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.testing.KnownBug;
+import dev.wildhearth.world.Audience;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.TransientMessage;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Output other than chunks on a slow link: entities, the player's record and game messages. Durations are simulated. */
+class SlowLinkOutputTest {
+    private static final ResourceId PLAYER_ID = ResourceId.ofPlayer(1);
+    private static final int BYTES_PER_SECOND = ONE_MEGABIT / 4;
+    private static final int ROUND_TRIP_MILLIS = 50;
+
+    /** Changes may exceed the window by 12 KiB, and a snapshot has 6 KiB. This link needs 620 ms for both. */
+    private static final int MAX_REPLY_MILLIS = 1000;
+
+    private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS.withViewRadiusChunks(3);
+    private static final int VIEW_CHUNK_COUNT = 49;
+
+    private final GatewayFixture fixture = new GatewayFixture(1, 1, config -> config);
+    private final ShapedPlayer player = new ShapedPlayer(fixture, "1", BYTES_PER_SECOND, ROUND_TRIP_MILLIS);
+    private final EntityView entities = new EntityView(fixture.simulation::getNowNanos);
+
+    @Test
+    @KnownBug(id = "client-60", failure = "connections")
+    void welcomesPlayerBeforeLargeRecord() {
+        fixture.log.commit(PLAYER_ID, new Mutation.SetCustomData("client/map", new byte[200_000]));
+
+        player.logIn(SETTINGS.withSilenceTimeout(Duration.ofMinutes(1)));
+        fixture.waitUntil(() -> player.view.received.getPlayerUpdatesCount() > 0);
+
+        assertThat(player.connectionCount).as("connections").isOne();
+    }
+
+    @Test
+    @KnownBug(id = "client-59", failure = "p99 of replies")
+    void pacesFirstLoadOfEntities() {
+        var load = new EntityLoad(fixture, 3, 50);
+        player.logIn(SETTINGS, entities).startEditing();
+
+        assertRepliesAndChunksArrive();
+        assertEntitiesAreCurrent(load);
+    }
+
+    @Test
+    @KnownBug(id = "client-59", failure = "p99 of replies")
+    void pacesMovingEntities() {
+        var load = new EntityLoad(fixture, 2, 40);
+        EventLoop.Timer moves = load.startMoving();
+        player.logIn(SETTINGS, entities).startEditing();
+
+        assertRepliesAndChunksArrive();
+        assertThat(entities.getEntities().values())
+                .as("entities whose motions have started in the last 10 s")
+                .hasSize(load.motions.size())
+                .allMatch(entity -> entity.motion().startTick() > load.getTick() - 200);
+        moves.cancel();
+        fixture.runMillis(5000);
+        assertEntitiesAreCurrent(load);
+    }
+
+    @Test
+    @KnownBug(id = "client-63", failure = "p99 of replies")
+    void pacesChangesThatOthersMakeToRecord() {
+        player.logIn(SETTINGS).startEditing();
+        var value = ByteBuffer.allocate(700);
+        EventLoop.Timer offers = fixture.addClientLoop(50)
+                .scheduleRepeating(
+                        Duration.ofMillis(12),
+                        () -> fixture.log.commit(
+                                PLAYER_ID,
+                                new Mutation.SetCustomData(
+                                        "client/offer",
+                                        value.putLong(0, fixture.log.getPosition())
+                                                .array()
+                                                .clone())));
+
+        assertRepliesAndChunksArrive();
+        offers.cancel();
+        fixture.runMillis(3000);
+        assertThat(player.view.received.getPlayerUpdatesList().stream()
+                        .flatMap(update -> update.getDataList().stream())
+                        .toList()
+                        .getLast()
+                        .getValue()
+                        .toByteArray())
+                .isEqualTo(value.array());
+    }
+
+    @Test
+    @KnownBug(id = "client-67", failure = "p99 of replies")
+    void pacesGameMessages() {
+        player.logIn(SETTINGS).startEditing();
+        NodeContext worker =
+                fixture.simulation.addNode(new NodeId(Role.WORKER, 3)).start();
+        var connection = worker.network()
+                .connect(GatewayFixture.getGatewayId(0), MessageProtocol.PROTOCOL, new ConnectionHandler<>() {
+                    @Override
+                    public void onMessage(MessageProtocol.Accepted message) {}
+
+                    @Override
+                    public void onClose() {}
+                });
+        var line = new TransientMessage(new Audience.Player(1), "chat", new byte[500]);
+        worker.loop()
+                .scheduleRepeating(
+                        Duration.ofMillis(11),
+                        () -> connection.send(new MessageProtocol.Publications(List.of(new MessageProtocol.Publication(
+                                ResourceId.ofPlayer(2), fixture.log.getPosition() + 1, List.of(line))))));
+
+        assertRepliesAndChunksArrive();
+        assertThat(player.view.received.getGameMessagesCount()).isGreaterThan(500);
+    }
+
+    @Test
+    @KnownBug(id = "client-61", failure = "estimated tick")
+    void correctsEntityClockAfterStall() {
+        var load = new EntityLoad(fixture, 0, 1);
+        player.logIn(SETTINGS.withSilenceTimeout(Duration.ofMinutes(1)), entities)
+                .waitForChunks(VIEW_CHUNK_COUNT);
+
+        player.link.stall(Duration.ofSeconds(4));
+        EventLoop.Timer moves = load.startMoving();
+        fixture.runMillis(600);
+        moves.cancel();
+        fixture.runMillis(8000);
+
+        assertThat(entities.estimateTick()).as("estimated tick").isGreaterThan(load.getTick() - 4.0);
+    }
+
+    private void assertRepliesAndChunksArrive() {
+        assertThat(player.measureReplyMillis(() -> fixture.runMillis(20_000)))
+                .as("p99 of replies")
+                .isLessThan(MAX_REPLY_MILLIS);
+        assertThat(player.view.chunks).hasSize(VIEW_CHUNK_COUNT);
+        assertThat(player.connectionCount).isOne();
+    }
+
+    private void assertEntitiesAreCurrent(EntityLoad load) {
+        assertThat(entities.getEntities().values())
+                .hasSize(load.motions.size())
+                .allMatch(entity -> entity.motion().equals(load.motions.get(entity.id())));
+        assertThat(entities.isCurrent(SPAWN.getChunkId())).isTrue();
+    }
+}
