@@ -273,6 +273,7 @@ final class WorkingSet {
         countAccess();
         if (entities != null) {
             entities.requireFinishedOperations();
+            new RoundTripMarker(this, entities.getTick()).updateEntries();
         }
         ledger.requireBalance();
         var blockEvents = new BlockEvents(this);

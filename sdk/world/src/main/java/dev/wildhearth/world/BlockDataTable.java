@@ -38,6 +38,11 @@ public final class BlockDataTable {
         return table == null ? List.of() : table.listKeys(prefix);
     }
 
+    public boolean hasKeyWithPrefix(int blockIndex, String prefix) {
+        CustomDataTable table = tablesByBlockIndex.get(blockIndex);
+        return table != null && table.hasKeyWithPrefix(prefix);
+    }
+
     /** Returns the entries of all blocks whose keys start with {@code prefix}, by block index and then key. */
     public List<SetBlockData> listEntries(String prefix) {
         var entries = new ArrayList<SetBlockData>();

@@ -65,6 +65,12 @@ final class CustomDataTable {
         return keys;
     }
 
+    boolean hasKeyWithPrefix(String prefix) {
+        int prefixIndex = findIndex(prefix.getBytes(StandardCharsets.UTF_8));
+        int index = prefixIndex < 0 ? -prefixIndex - 1 : prefixIndex;
+        return index < size && new ByteReader(entries[index]).readString().startsWith(prefix);
+    }
+
     /** Returns the encoding of a list of {@link Mutation.SetCustomData}, or an empty array if there is no entry. */
     byte[] encodeEntries() {
         if (size == 0) {

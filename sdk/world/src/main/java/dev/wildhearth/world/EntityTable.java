@@ -64,12 +64,8 @@ public final class EntityTable {
         }
 
         void addEntity(@Nullable EntityState entity, int increment) {
-            if (entity != null) {
-                ResourceId endId = entity.motion().computeEnd().getChunkId();
-                if (Math.abs(endId.getChunkX() - chunkId.getChunkX()) > 1
-                        || Math.abs(endId.getChunkZ() - chunkId.getChunkZ()) > 1) {
-                    count += increment;
-                }
+            if (entity != null && isDistant(entity.motion().computeEnd(), chunkId)) {
+                count += increment;
             }
         }
     }
@@ -92,6 +88,13 @@ public final class EntityTable {
     /** Returns whether a container of a chunk with {@code containerKey} belongs to an entity, and not to a block. */
     public static boolean isEntityKey(int containerKey) {
         return containerKey >= FIRST_KEY;
+    }
+
+    /** Returns whether {@code position} is beyond the chunks that are adjacent to {@code chunkId}. */
+    public static boolean isDistant(EntityPosition position, ResourceId chunkId) {
+        ResourceId otherId = position.getChunkId();
+        return Math.abs(otherId.getChunkX() - chunkId.getChunkX()) > 1
+                || Math.abs(otherId.getChunkZ() - chunkId.getChunkZ()) > 1;
     }
 
     public int size() {

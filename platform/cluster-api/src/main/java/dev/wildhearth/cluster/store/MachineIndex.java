@@ -5,6 +5,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -38,7 +39,8 @@ public interface MachineIndex {
                 return Optional.empty();
             }
             ResourceId chunkId = chunk.getId();
-            boolean hasTraveler = chunk.getEntities().hasTraveler(chunkId);
+            boolean hasTraveler = chunk.getEntities().hasTraveler(chunkId)
+                    || chunk.getBlockData().hasKeyWithPrefix(0, UndoKeys.ROUND_TRIP_PREFIX);
             return Optional.of(new Entry(chunkId, ENTITIES_INDEX, new Machine.Schedule(2, hasTraveler ? 1 : 0)));
         }
 
@@ -47,7 +49,7 @@ public interface MachineIndex {
             return mutation instanceof Mutation.SetEntity || mutation instanceof Mutation.SetEntityMotion;
         }
 
-        /** Requires {@link #isEntities}. Returns whether some motion ends beyond the adjacent chunks, which a wandering mob's seldom does. */
+        /** Requires {@link #isEntities}. Returns whether some motion leads beyond the adjacent chunks, which a wandering mob's seldom does. */
         public boolean hasTraveler() {
             return schedule.phaseTicks() == 1;
         }

@@ -22,6 +22,12 @@ public final class UndoKeys {
     /** Followed by an import's id. The data of block 0 that shows that the chunk has that import, which no undo reverts. */
     public static final String IMPORT_PREFIX = PREFIX + "import/v1/";
 
+    /**
+     * Followed by an entity's id. The data of block 0 that shows that the entity will go beyond the adjacent chunks, although
+     * its motion ends in one of them. No undo reverts it.
+     */
+    public static final String ROUND_TRIP_PREFIX = PREFIX + "round_trip/v1/";
+
     private UndoKeys() {}
 
     public static boolean isPauseEntry(Mutation mutation) {

@@ -44,6 +44,7 @@ final class ConnectionTask extends PlayerTask {
 
     private final Engine engine;
     private final RuleRunner rules;
+    private final PlayerBudgets budgets;
     private final PlayerRequest request;
     private ResourceSet resources;
 
@@ -61,10 +62,16 @@ final class ConnectionTask extends PlayerTask {
     /** What {@link #sessionEdit} was created for. Another worker may change the record while the rules wait for resources. */
     private @Nullable RuleSelection preparedSelection;
 
-    ConnectionTask(Context context, RuleRunner rules, PlayerRequest request, GatewayConnection gateway) {
+    ConnectionTask(
+            Context context,
+            RuleRunner rules,
+            PlayerBudgets budgets,
+            PlayerRequest request,
+            GatewayConnection gateway) {
         super(context, request, gateway);
         engine = context.worker().engine();
         this.rules = rules;
+        this.budgets = budgets;
         this.request = request;
         selectSpawnOrigin(
                 request instanceof PlayerRequest.Login login && login.needsSpawn()
@@ -131,6 +138,10 @@ final class ConnectionTask extends PlayerTask {
             commitSuperseded();
         } else if (login.expectedEpoch() != epoch) {
             commitRead(_ -> new PlayerReply.EpochMismatch(login.requestId(), epoch));
+        } else if (budgets.hasCharges(request.playerId())
+                && budgets.findRefusal(request.playerId(), getWorker().loop().getMonotonicNanos()) != null) {
+            // No rule may be skipped, so the gateway repeats the login until earlier sessions' rules are paid for.
+            onAborted();
         } else {
             return trySearchSpawn(player) && tryCommitLogin(login, player);
         }
@@ -265,6 +276,15 @@ final class ConnectionTask extends PlayerTask {
     private void commitWithRules(
             PlayerRecord player, Supplier<List<Mutation>> recordMutations, Function<Commit, PlayerReply> replyFactory) {
         List<SessionEdit.RuleResult> results = sessionEdit == null ? List.of() : sessionEdit.listResults();
+        long logBytes = results.stream()
+                .mapToLong(result -> result.applied().logBytes())
+                .sum();
+        if (logBytes >= EditCost.WRITTEN_BYTES_PER_COST) {
+            budgets.chargeAmount(
+                    request.playerId(),
+                    (int) (logBytes / EditCost.WRITTEN_BYTES_PER_COST),
+                    getWorker().loop().getMonotonicNanos());
+        }
         for (SessionEdit.RuleResult result : results.subList(0, Math.max(0, results.size() - 1))) {
             List<ResourceChange> changes = result.applyChanges();
             if (!result.isSpawn()) {

@@ -11,7 +11,7 @@ final class EditCost {
     private static final int OWN_RECORD_COST = 1;
 
     private static final int LOADED_BYTES_PER_COST = 32 << 10;
-    private static final int WRITTEN_BYTES_PER_COST = 1 << 10;
+    static final int WRITTEN_BYTES_PER_COST = 1 << 10;
 
     /** A player who may edit distant chunks needs many more leases and loads than one who walks. */
     private static final int REMOTE_DIVISOR = 16;

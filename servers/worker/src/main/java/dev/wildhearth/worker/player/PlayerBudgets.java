@@ -50,10 +50,14 @@ final class PlayerBudgets {
         if (amount == 0 || actor.hasPermission(Actor.ADMIN_PERMISSION)) {
             return 0;
         }
+        chargeAmount(playerId, amount, nowNanos);
+        return amount;
+    }
+
+    void chargeAmount(long playerId, int amount, long nowNanos) {
         paidUntilNanosByPlayer.put(
                 playerId,
                 Math.max(paidUntilNanosByPlayer.get(playerId), nowNanos) + amount * SECOND_NANOS / costPerSecond);
-        return amount;
     }
 
     void removeIdlePlayers(long nowNanos) {

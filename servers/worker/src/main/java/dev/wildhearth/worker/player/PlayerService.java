@@ -23,6 +23,10 @@ public final class PlayerService {
     private final RuleRunner rules;
     private final EditRouter router;
     private final PlayerBudgets budgets;
+
+    /** For spawn, login and logout rules. It is separate, so that costly edits do not keep their player out. */
+    private final PlayerBudgets sessionBudgets;
+
     private final RuleTimeBudget timeBudget;
     private final AdmissionPolicy admission;
     private final ActionAccounting accounting;
@@ -44,6 +48,7 @@ public final class PlayerService {
         this.router = router;
         queueDelayNanos = scheduler::getQueueDelayNanos;
         budgets = new PlayerBudgets(worker.settings().limits().playerCostPerSecond());
+        sessionBudgets = new PlayerBudgets(worker.settings().limits().playerCostPerSecond());
         timeBudget = new RuleTimeBudget(worker.loop());
         admission = new AdmissionPolicy(worker, router, largeEdits, budgets);
         accounting = new ActionAccounting(worker, router, lookahead, largeEdits, budgets);
@@ -92,6 +97,7 @@ public final class PlayerService {
 
     public void removeIdleBudgets(long nowNanos) {
         budgets.removeIdlePlayers(nowNanos);
+        sessionBudgets.removeIdlePlayers(nowNanos);
     }
 
     /** Returns whether every admitted request has run. */
@@ -128,7 +134,7 @@ public final class PlayerService {
         if (request instanceof PlayerRequest.SetBan ban) {
             return new BanTask(taskContext, ban, gateway);
         }
-        return new ConnectionTask(taskContext, rules, request, gateway);
+        return new ConnectionTask(taskContext, rules, sessionBudgets, request, gateway);
     }
 
     private void admitTasks(List<PlayerTask> tasks, List<PlayerTask> firstTasks) {

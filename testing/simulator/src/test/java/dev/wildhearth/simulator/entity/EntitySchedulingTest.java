@@ -80,6 +80,26 @@ class EntitySchedulingTest {
     }
 
     @Test
+    void continuesARoundTripAfterAllNodesHaveLostPowerAndThenCostsNothing() {
+        long cartId = world.createCart(100, 9);
+        script.saveEdit(
+                ADMIN_ID,
+                transaction -> transaction
+                        .getEntity(cartId, createHint(100))
+                        .followPath(List.of(createPosition(260), createPosition(100)), 10));
+        cluster.restartAfterPowerLoss();
+        cluster.runMillis(10_000);
+        assertThat(world.readOnlyEntity().chunkId().getChunkX()).isGreaterThan(12);
+
+        cluster.runMillis(25_000);
+        assertThat(world.readOnlyEntity().chunkId()).isEqualTo(ResourceId.ofChunk(6, 31));
+        cluster.restartAfterPowerLoss();
+        cluster.runMillis(5000);
+        assertCostsNothing();
+        world.assertEntityInvariantsHold();
+    }
+
+    @Test
     void makesALostLastCrossingOnceAPlayerIsNear() {
         long cartId = world.createCart(100, 9);
         script.saveEdit(
