@@ -81,7 +81,10 @@ final class ChangeCollector {
             case SetContainer spec
             when isFirstVisit(chunk, spec.containerKey(), spec, "") ->
                 getContainer(chunk, spec.containerKey()).spec = spec;
-            default -> {}
+            // Repeated mutations of one target.
+            case SetBlock _, SetBlockData _, SetMachine _, SetContainer _ -> {}
+            // Interceptors see neither of the first two, and EntityChangeCollector has the third.
+            case Mutation.SetCustomData _, Mutation.SetBlockUpdate _, Mutation.OfEntity _ -> {}
         }
     }
 

@@ -81,8 +81,15 @@ final class EntityChangeCollector {
                 Original original = getOriginal(chunk, set.containerKey());
                 original.container = original.container == null ? set : original.container;
             }
-            default -> {
-                return inverse instanceof Mutation.OfEntity;
+            case Mutation.SetEntityStepTick _, Mutation.SetEntityDeparture _, Mutation.SetEntityVersion _ -> {}
+            case Mutation.SetSlot _,
+                    Mutation.SetContainer _,
+                    Mutation.SetBlock _,
+                    Mutation.SetBlockData _,
+                    Mutation.SetBlockUpdate _,
+                    Mutation.SetMachine _,
+                    Mutation.SetCustomData _ -> {
+                return false;
             }
         }
         return true;

@@ -101,7 +101,7 @@ final class WorkerSession implements SliceListener {
         long nowNanos = worker.loop().getMonotonicNanos();
         isOverloaded |= scheduler.getQueueDelayNanos() > QueueDelay.TARGET_NANOS / 2;
         lookahead.onTick();
-        stepContext.limiter().runTick(nowNanos);
+        stepContext.limiter().runTick(nowNanos, pipeline.isStalled(nowNanos));
         try {
             players.scheduleDeferredRequests();
             scheduler.checkDeadlines(nowNanos);

@@ -15,9 +15,9 @@ public final class StepLimiter {
     }
 
     /** Must be called once per tick, before that tick's steps run. */
-    public void runTick(long nowNanos) {
+    public void runTick(long nowNanos, boolean isLogStalled) {
         budgets.refillBuckets(nowNanos);
-        stores.sendProbes();
+        stores.sendProbes(isLogStalled);
     }
 
     public void close() {

@@ -72,12 +72,12 @@ final class StoreLagMonitor {
     }
 
     /** Must be called once per tick. */
-    void sendProbes() {
+    void sendProbes(boolean isLogStalled) {
         closedWindowsByChunk.values().removeIf(window -> window.getRemainingWeight() > 0);
         windowsByPartition.values().removeIf(StoreWindow::isUnused);
         int probeCount = ++tickCount % ROUTINE_INTERVAL_TICKS == 0 ? 1 : 0;
         for (StoreWindow window : windowsByPartition.values()) {
-            window.finishTick();
+            window.finishTick(isLogStalled);
             probeCount = window.isLagging() ? PROBES_PER_LAGGING_TICK : probeCount;
             if (window.needsProbe()) {
                 sendProbe(window);

@@ -110,8 +110,9 @@ final class StoreWindow {
         hasRefusedStep = false;
     }
 
-    void finishTick() {
-        ticksSinceProbe++;
+    /** Stores learn of a commit only after a failover of the log, which is no lag of theirs. */
+    void finishTick(boolean isLogStalled) {
+        ticksSinceProbe = isLogStalled && !isLagging() ? 0 : ticksSinceProbe + 1;
         gate.finishTick();
     }
 

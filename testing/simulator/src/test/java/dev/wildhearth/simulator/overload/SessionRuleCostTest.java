@@ -32,7 +32,7 @@ class SessionRuleCostTest {
             // The burst is 20 s, and the last login is charged after it.
             long costPerSecond = SimulationSettings.DEFAULTS.worker().limits().playerCostPerSecond();
             assertThat(duration.toSeconds() + 1)
-                    .isGreaterThan((loginCount - 1) * (VALUE_BYTES / 1024) / costPerSecond - 20);
+                    .isGreaterThan((loginCount - 1L) * (VALUE_BYTES / 1024) / costPerSecond - 20);
             assertThat(cluster.measureDuration(() -> cluster.logIn(3))).isLessThan(Duration.ofSeconds(1));
         }
     }

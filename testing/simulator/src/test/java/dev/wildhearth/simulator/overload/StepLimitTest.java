@@ -173,6 +173,28 @@ class StepLimitTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"COMMITLOG", "CHUNKSTORE"})
+    void oneNodesPauseSkipsNoStepOnceCommitsResume(Role role) {
+        int sourceCount = 40;
+        try (ScriptedWorld world = startWorld(SimulationSettings.DEFAULTS)) {
+            TestCluster cluster = world.cluster;
+            startSources(world, Kind.AREA_MACHINE, sourceCount);
+            stepBody = createBlockDataWriter(2);
+            for (ClusterNode node : cluster.servers.getNodes(role)) {
+                cluster.runMillis(1023);
+                node.pauseProcess();
+                cluster.runMillis(100);
+                stepCountsBySource.clear();
+                cluster.waitUntil(() -> !stepCountsBySource.isEmpty());
+                cluster.runMillis(1000);
+
+                assertThat(stepCountsBySource.values()).hasSize(sourceCount).allMatch(count -> count >= 20);
+                node.ensureRunning();
+            }
+        }
+    }
+
     @Test
     void smallStepsInLargeChunksFormSeveralBatches() {
         int chunkCount = 8;
