@@ -26,6 +26,8 @@ Wrong guesses:
 - **The SDK leaves the gateway at the origin of a dropped edit**, so that the check expects other chunks. It sends the current position once its queue is empty.
 - **Ten violations mean few chunks.** The checker lists at most ten examples of each invariant.
 
+That wait was a bug of its own, [view-2](../bugs/view-2.md). [view-3](../bugs/view-3.md) has a second search for a lost view.
+
 ## Options
 
 | Option | Result |

@@ -73,6 +73,11 @@ final class CheckedViewer implements ViewSource.Listener {
         return resources.containsKey(id) && client.getWatermark(id) == log.getPosition();
     }
 
+    boolean hasReached(long position) {
+        return minPositions.keySet().stream()
+                .allMatch(id -> resources.containsKey(id) && client.getWatermark(id) >= position);
+    }
+
     boolean areAllCurrent() {
         return resources.size() == minPositions.size()
                 && minPositions.keySet().stream().allMatch(this::isCurrent);

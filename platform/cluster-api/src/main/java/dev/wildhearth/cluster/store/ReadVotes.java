@@ -25,6 +25,8 @@ final class ReadVotes {
     /** A round's target position is expected after this multiple of the longest round's duration. */
     private static final int ROUND_GROWTH_FACTOR = 2;
 
+    private static final long OVERDUE_ROUND_NANOS = Duration.ofMillis(500).toNanos();
+
     private final List<Entry> entries = new ArrayList<>(2);
     private final List<NodeId> roundVoters = new ArrayList<>(2);
     private int roundNumber;
@@ -41,6 +43,9 @@ final class ReadVotes {
 
     /** Whether two digests of one version have differed. Lag explains other differences without a decoding of blocks. */
     private boolean needsExactHash;
+
+    /** Whether the current round's target is extrapolated from the changes of the resource. */
+    private boolean hasEstimatedTarget;
 
     private Optional<ReadProtocol.Recheck> recheck = Optional.empty();
 
@@ -61,6 +66,11 @@ final class ReadVotes {
             return Optional.of(new ReadProtocol.Recheck(maxPosition, MAX_CHANGING_WAIT_NANOS, needsExactHash));
         }
         return recheck;
+    }
+
+    /** Returns whether the round has waited long for a position that the log may reach much later, or never. */
+    boolean isRoundOverdue(long nowNanos) {
+        return hasEstimatedTarget && nowNanos - roundStartNanos >= OVERDUE_ROUND_NANOS;
     }
 
     int countRoundVoters() {
@@ -143,6 +153,7 @@ final class ReadVotes {
             recheck = Optional.of(new ReadProtocol.Recheck(
                     maxPosition + Math.max(1, leadPositions), Math.max(MIN_WAIT_NANOS, 2 * leadNanos), needsExactHash));
         }
+        hasEstimatedTarget = roundNumber > 0 && isChanging;
         roundNumber++;
         roundStartNanos = nowNanos;
         previousRoundStartPosition = roundStartPosition;

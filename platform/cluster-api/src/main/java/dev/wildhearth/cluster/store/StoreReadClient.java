@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.store.ReadProtocol.Call;
@@ -233,8 +234,40 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private void deactivateCall(PendingCall pending) {
         setCandidate(pending, null);
         activeCalls.remove(pending.callId);
-        activeCallCounts[pending.partition]--;
-        activateNextCall(pending.partition);
+        if (pending.original == null) {
+            cancelParallelCall(pending);
+            activeCallCounts[pending.partition]--;
+            activateNextCall(pending.partition);
+        }
+    }
+
+    /**
+     * Stores cannot be told to stop waiting for an overdue round's target, and a copy that still lags needs that wait. So
+     * the call continues, and a new one without its history runs beside it, in its slot. The first majority ends both.
+     */
+    private void renewParallelCall(PendingCall pending, long nowNanos) {
+        PendingCall previous = pending.parallelCall;
+        if (pending.original != null
+                || pending.isAbandoned
+                || !pending.votes.isRoundOverdue(nowNanos)
+                || (previous != null && !previous.votes.isRoundOverdue(nowNanos))) {
+            return;
+        }
+        cancelParallelCall(pending);
+        var parallel =
+                new PendingCall(++lastCallId, pending.minPosition, pending.query, pending.partition, pending.callback);
+        parallel.original = pending;
+        parallel.startNanos = nowNanos;
+        pending.parallelCall = parallel;
+        activeCalls.put(parallel.callId, parallel);
+        sendMissingRequests(parallel, nowNanos);
+    }
+
+    private void cancelParallelCall(PendingCall pending) {
+        if (pending.parallelCall != null) {
+            deactivateCall(pending.parallelCall);
+            pending.parallelCall = null;
+        }
     }
 
     private int countCopies(PendingCall pending) {
@@ -339,7 +372,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
             if (waitNanos >= Math.clamp(ageNanos / 2, MIN_REFUSAL_BACKOFF_NANOS, MAX_REFUSAL_BACKOFF_NANOS)) {
                 pending.refusingStores.clear();
             }
-            advanceCall(pending, nowNanos);
+            if (!advanceCall(pending, nowNanos)) {
+                renewParallelCall(pending, nowNanos);
+            }
         }
     }
 
@@ -439,7 +474,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private void repeatCall(PendingCall pending, long nowNanos) {
         repeatedCalls.increment();
         pending.votes.startRound(nowNanos);
-        if (pending.requests.isEmpty() && nowNanos - pending.startNanos >= MAX_REFUSAL_BACKOFF_NANOS) {
+        if (pending.original == null
+                && pending.requests.isEmpty()
+                && nowNanos - pending.startNanos >= MAX_REFUSAL_BACKOFF_NANOS) {
             // Calls that find no majority must not block the partition's other resources.
             deactivateCall(pending);
             if (!pending.isAbandoned) {
@@ -467,7 +504,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
             var agreed = new AgreedRead(pending.partition, candidate.digest());
             pending.requests.forEach(request -> request.store().agreedReads.put(pending.callId, agreed));
         }
-        deactivateCall(pending);
+        deactivateCall(requireNonNullElse(pending.original, pending));
         pending.callback.accept(candidate.content().orElseThrow(), position.getAsLong());
         return true;
     }
@@ -555,6 +592,14 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         /** The latest vote with content. */
         @Nullable
         Vote candidate;
+
+        /** See {@link #renewParallelCall}. */
+        @Nullable
+        PendingCall parallelCall;
+
+        /** The call whose {@link #parallelCall} this is. */
+        @Nullable
+        PendingCall original;
 
         boolean hasAnsweredHedge;
         boolean isAbandoned;
