@@ -7,4 +7,6 @@ Found by an independent, model-run tester. A click on a cart that had just been 
 **Fix.** The reason omits the target, for every caller, so it also hides a player's position. A rule no longer follows a teleport that is over 10 s old. It still follows older crossings, which show nothing
 that the client's own view does not, and which spare a delayed edit a rejection. An undo follows both.
 
-**Test.** `EntityTest.tellsNoBystanderWhereAnEntityWasTeleported`.
+A second tester found the destination in the `changed_chunks` of the reply to an action that causes the teleport. A reply now omits chunks beyond the player's largest view.
+
+**Tests.** `EntityTest.tellsNoBystanderWhereAnEntityWasTeleported` and `PredictionTest.replyNamesNoChunkThatThePlayerCannotView`.

@@ -13,6 +13,7 @@ An import over the world's first block also removed the auction's settlement mac
 
 **Fix.** `ChunkAttachments` names what stays: the first block's data, and plug-ins' machines in the bottom layer. A player who is at the limit of claims no longer pays for indexed ones that are gone.
 The furnace completes itself at its first update.
+A second tester found that claiming a lost chunk again counted it twice, and that a deposit did not start an imported furnace. Both are fixed.
 
 **Cost.** Data that really belongs to the block at that position is not copied; in generated worlds it is bedrock. A worker of 0.5.0 still removes claims, so import only once all workers are upgraded.
 

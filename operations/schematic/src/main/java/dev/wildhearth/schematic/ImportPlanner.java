@@ -22,11 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Collectors;
 
 /** Converts a schematic into the edits of its chunks, and checks each against the engine's limits. */
 final class ImportPlanner {
@@ -37,7 +35,6 @@ final class ImportPlanner {
     private final String importId;
     private final ResolvedNames names;
     private final boolean[] isChest;
-    private final Set<Integer> containerTypes;
 
     /** By chunk and block index. */
     private final Map<ResourceId, Map<Integer, BlockEntity>> blockEntities = new HashMap<>();
@@ -57,8 +54,7 @@ final class ImportPlanner {
                 () -> reader.readStoredChunks(box, _ -> {}).values());
         names = new ResolvedNames(schematic, mapping);
         isChest = mapping.createChestTable();
-        containerTypes =
-                options.containerBlocks().stream().map(mapping::getBlockType).collect(Collectors.toSet());
+        options.containerBlocks().forEach(name -> isChest[mapping.getBlockType(name)] = true);
         for (BlockEntity entity : schematic.blockEntities) {
             var position = new BlockPosition(origin.x() + entity.x(), origin.y() + entity.y(), origin.z() + entity.z());
             blockEntities
@@ -148,7 +144,6 @@ final class ImportPlanner {
      */
     private boolean canHaveContainer(BlockEntity entity, int type) {
         return isChest[type]
-                || containerTypes.contains(type)
                 || entity.blockType()
                         .map(exportedType -> exportedType == type)
                         .orElse(entity.isExplicit() && type > NaturalBlocks.WATER && !NaturalBlocks.isBuildable(type));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The rows of a mapping file whose header has further columns. A name is taken only from its own column. */
@@ -17,6 +18,14 @@ final class MappingTable {
     private record Row(int lineIndex, List<String> cells) {
         String getCell(int columnIndex) {
             return columnIndex < cells.size() ? cells.get(columnIndex) : "";
+        }
+
+        /** Returns the first column with one of {@code names}, or -1. A further column may have such a name too. */
+        int findColumn(List<String> names) {
+            return IntStream.range(0, cells.size())
+                    .filter(index -> names.contains(cells.get(index)))
+                    .findFirst()
+                    .orElse(-1);
         }
 
         int countColumns() {
@@ -55,10 +64,8 @@ final class MappingTable {
                 lines.stream().skip(headerIndex).map(this::normalizeLine).collect(Collectors.joining("\n")));
         Row header = rows.getFirst();
         int columnCount = header.countColumns();
-        int sourceIndex =
-                Math.max(header.cells().indexOf("source"), header.cells().indexOf("from"));
-        int targetIndex =
-                Math.max(header.cells().indexOf("target"), header.cells().indexOf("to"));
+        int sourceIndex = header.findColumn(List.of("source", "from"));
+        int targetIndex = header.findColumn(List.of("target", "to"));
         if (sourceIndex < 0 || targetIndex < 0) {
             throw createRowError("the mapping's header must be CSV, as in `source,target,note`", header, lines);
         }
@@ -110,6 +117,11 @@ final class MappingTable {
                     String cell = parser.getText();
                     lineIndex += (int)
                             cell.chars().filter(character -> character == '\n').count();
+                    if (cell.lines().skip(1).anyMatch(line -> line.indexOf(delimiter) >= 0)) {
+                        throw new SchematicException(
+                                "a quoted cell of the mapping continues over a line that looks like a row; remove its quotes or line breaks: "
+                                        + MappingFile.formatLocation(fileName, rowLineIndex));
+                    }
                     if (!isComment) {
                         cells.add(MappingFile.removeComment(cell).strip().replace(PROPERTY_SEPARATOR, ","));
                     }

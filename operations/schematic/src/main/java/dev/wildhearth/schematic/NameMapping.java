@@ -150,7 +150,7 @@ public final class NameMapping {
     /** Returns the type of a block that the game, and not a file, calls {@code name}. */
     int getBlockType(String name) {
         return findTarget(name.toLowerCase(Locale.ROOT)).stream()
-                .filter(this::isBlockType)
+                .filter(type -> type != NaturalBlocks.AIR && isBlockType(type))
                 .findFirst()
                 .orElseThrow(() -> new SchematicException("the game has no such block: name=" + name));
     }

@@ -156,6 +156,8 @@ class ForeignFileTest {
         assertRejected(file, "block=studio:lamp pos=0,0,1");
         world.importFile(file, new ImportOptions(ORIGIN, "", List.of("studio:lamp")), DEFAULT_MAPPING);
 
+        assertThat(world.getChunk(new BlockPosition(16, 241, 15)).getContainers())
+                .hasSize(1);
         assertThat(world.getChunk(position)
                         .getContainer(position.getBlockIndex())
                         .getSlot(1))

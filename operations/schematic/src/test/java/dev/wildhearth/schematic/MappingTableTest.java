@@ -67,6 +67,7 @@ class MappingTableTest {
                 "source target count\ndiorite   1200",
                 "source,target,count\ndiorite,12,000,5",
                 "source,target,count\ndiorite;stone;5",
+                "source,target,note\ndiorite,stone,\"\ndiamond_ore,air,\"",
                 "source,target,note\ndiorite,stone,\"dark\ntuff,stone,"
             })
     void namesTheLineThatLacksAName(String text) {
@@ -80,6 +81,7 @@ class MappingTableTest {
             strings = {
                 "source  target  count\ntuff[a=b, c=d]    stone   12  # rock",
                 "source, target, note\n\n# rock, \"dark\ntuff[a=b,c=d], 'stone' # a, b, c, d\nsource, target, note",
+                "from,to,source,target\n\"tuff[a=b,c=d]\",stone,wiki,air",
                 "from;to;note\ntuff[a=b,c=d];stone\n;;\n",
                 "\ttuff[a=b,c=d]\t\tstone",
                 ",tuff[a=b,c=d],stone,,"

@@ -376,7 +376,8 @@ final class EditWindow {
                     createReply(sequenceNumber, completed.outcome()).setLockWaitMicros(completed.lockWaitMicros());
             long elapsedNanos = nowNanos - arrivalNanos;
             completed.trace().ifPresent(trace -> reply.setTrace(convertTrace(trace, elapsedNanos)));
-            effects.applyReply(completed, reply, nowNanos);
+            effects.applyReply(
+                    completed, reply, actor, services.settings().views().maxRadiusChunks(), nowNanos);
             sender.startReply(completed.position()).addEditReplies(reply);
             services.metrics().countEdit(reply.getOutcome());
             services.metrics().acknowledgementLatency.recordNanos(elapsedNanos);

@@ -20,7 +20,7 @@ final class Furnace implements Interceptor, BlockRule {
     /** One byte, in percent. It is absent while the furnace is idle. */
     static final String PROGRESS_KEY = "client/furnace/progress";
 
-    /** Every furnace has this entry, so it can be recognized without loading the chunk's blocks. */
+    /** A furnace has this entry from its first update on, so it can be recognized without loading the chunk's blocks. */
     private static final String STEP_TICK_KEY = "furnace/step_tick";
 
     private static final int STEP_TICKS = 4;
@@ -41,8 +41,7 @@ final class Furnace implements Interceptor, BlockRule {
             if (change instanceof WorldChange.BlockChange block && block.type() == FurnacePlugin.FURNACE) {
                 createContainer(position, transaction.findAuthorId().orElse(ContainerSpec.NO_OWNER), transaction);
                 setStepTick(transaction.getBlockData(position), 0);
-            } else if (change instanceof WorldChange.ContainerChange
-                    && transaction.getBlockData(position).getValue(STEP_TICK_KEY).length > 0) {
+            } else if (change instanceof WorldChange.ContainerChange contents && isFurnace(contents, transaction)) {
                 transaction.scheduleBlockUpdate(position, 1);
             }
         }
@@ -77,6 +76,18 @@ final class Furnace implements Interceptor, BlockRule {
             setStepTick(data, transaction.getCurrentTick() + STEP_TICKS);
             transaction.scheduleBlockUpdate(position, STEP_TICKS);
         }
+    }
+
+    /** An imported furnace lacks its entry. The blocks are loaded only for a deposit of an input that lets the container smelt. */
+    private static boolean isFurnace(WorldChange.ContainerChange change, Transaction transaction) {
+        BlockPosition position = change.position();
+        return transaction.getBlockData(position).getValue(STEP_TICK_KEY).length > 0
+                || (change.addedItems().stream().anyMatch(added -> INPUTS.contains(added.withCount(1)))
+                        && transaction
+                                .findContainer(position)
+                                .filter(Furnace::canSmelt)
+                                .isPresent()
+                        && transaction.getBlock(position) == FurnacePlugin.FURNACE);
     }
 
     private static void createContainer(BlockPosition position, long ownerId, Transaction transaction) {

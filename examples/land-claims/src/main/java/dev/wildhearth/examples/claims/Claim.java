@@ -56,9 +56,17 @@ record Claim(long ownerId, String memberPermission) {
     }
 
     static void setIndexEntry(long ownerId, BlockPosition position, boolean isClaimed, Transaction transaction) {
-        String key = INDEX_KEY_PREFIX + position.getChunkId().getChunkX() + ","
+        transaction.getPlayerData(ownerId).setValue(formatIndexKey(position), new byte[isClaimed ? 1 : 0]);
+    }
+
+    /** An indexed chunk is counted already, even if its claim was lost. */
+    static boolean hasIndexEntry(long ownerId, BlockPosition position, Transaction transaction) {
+        return transaction.getPlayerData(ownerId).getValue(formatIndexKey(position)).length > 0;
+    }
+
+    private static String formatIndexKey(BlockPosition position) {
+        return INDEX_KEY_PREFIX + position.getChunkId().getChunkX() + ","
                 + position.getChunkId().getChunkZ();
-        transaction.getPlayerData(ownerId).setValue(key, new byte[isClaimed ? 1 : 0]);
     }
 
     static List<String> listIndexKeys(CustomData index) {

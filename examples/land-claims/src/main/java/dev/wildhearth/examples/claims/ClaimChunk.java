@@ -48,6 +48,7 @@ final class ClaimChunk implements Rule<ClaimChunk.Request, ActionTransaction> {
             throw existing.get().createRejection(request.position());
         }
         if (existing.isEmpty()
+                && !Claim.hasIndexEntry(actor.playerId(), request.position(), transaction)
                 && Claim.addToClaimCount(actor.playerId(), 1, transaction) > MAX_CLAIM_COUNT
                 && !actor.hasPermission(Actor.ADMIN_PERMISSION)
                 && Claim.removeLostClaims(actor.playerId(), transaction) > MAX_CLAIM_COUNT) {

@@ -107,6 +107,17 @@ class ClaimsPluginTest {
     }
 
     @Test
+    void countsALostClaimOnceIfItsOwnerClaimsItAgain() {
+        world.update(transaction -> Claim.removeClaim(toBlock(32), transaction));
+
+        for (int index = 0; index < ClaimChunk.MAX_CLAIM_COUNT; index++) {
+            assertThat(claimChunk(OWNER, 32 + 16 * index, "")).isEqualTo(SAVED);
+        }
+
+        assertThat(claimChunk(OWNER, 900, "").reason()).startsWith("too many claims");
+    }
+
+    @Test
     void vetoesExplosionFromAdjacentChunk() {
         placeBlock(STRANGER, 31, Materials.EXPLOSIVE);
 

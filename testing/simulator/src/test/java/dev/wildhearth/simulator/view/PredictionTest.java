@@ -10,8 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.PredictedView;
+import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
@@ -20,15 +23,20 @@ import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
+import dev.wildhearth.simulator.PluginAssembly;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.storage.SingleCopyAssembly;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -281,6 +289,32 @@ class PredictionTest {
                 cluster.waitUntil(() -> player.view.getLastMoveReply().getMoveNumber() == sdk.getMoveNumber());
                 assertThat(player.view.getLastMoveReply().getPosition()).isEqualTo(target);
             }
+        }
+    }
+
+    /** A rule can change a chunk whose location is a secret, such as the home to which it sends an entity. */
+    @Test
+    void replyNamesNoChunkThatThePlayerCannotView() {
+        int actionId = 1000;
+        try (TestCluster cluster = PluginAssembly.startCluster(
+                SimulationSettings.DEFAULTS,
+                registry -> registry.addAction(actionId, PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> {
+                    BlockPosition position = transaction.getActor().position();
+                    transaction.setBlock(new BlockPosition(position.x(), 250, position.z()), NaturalBlocks.STONE);
+                    transaction.setBlock(new BlockPosition(0, 250, 0), NaturalBlocks.STONE);
+                })))) {
+            var effects = new ArrayList<ChunkEffect>();
+            PlayerClient client = cluster.startClient(
+                    PlayerTransport.FIRST_ORDINARY_PLAYER_ID, SETTINGS, new PredictedView(), new ClientListener() {
+                        @Override
+                        public void onFrame(ServerFrame frame, int frameBytes) {
+                            frame.getEditRepliesList().forEach(reply -> effects.addAll(reply.getChangedChunksList()));
+                        }
+                    });
+
+            cluster.saveEdit(client, PluginAssembly.createAction(actionId, 0));
+
+            assertThat(effects).singleElement().matches(effect -> effect.getChunkX() > 0);
         }
     }
 
