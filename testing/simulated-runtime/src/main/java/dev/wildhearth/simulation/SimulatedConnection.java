@@ -45,6 +45,9 @@ final class SimulatedConnection<S, M> implements Connection<S> {
 
     private long queuedBytes;
     private int silentPeriodCount;
+    private int periodCount;
+    private boolean isServerSide;
+    private boolean isPaddingHeld;
     private boolean isWritable = true;
     private boolean isDeliveryScheduled;
     private boolean isInputEnded;
@@ -108,7 +111,7 @@ final class SimulatedConnection<S, M> implements Connection<S> {
         return packet != null
                 && packet.firstByteNanos() <= network.getNowNanos()
                 && network.getNowNanos() < packet.arrivalNanos()
-                && !network.isBlocked(peer, process.getNodeId());
+                && !isInputHeld();
     }
 
     @Override
@@ -134,6 +137,10 @@ final class SimulatedConnection<S, M> implements Connection<S> {
 
     void setHandler(ConnectionHandler<M> newHandler) {
         handler = newHandler;
+    }
+
+    void markServerSide() {
+        isServerSide = true;
     }
 
     void attachRemote(SimulatedConnection<?, ?> newRemote) {
@@ -175,7 +182,9 @@ final class SimulatedConnection<S, M> implements Connection<S> {
         if (isClosed || process.getLoop().isPaused()) {
             return;
         }
-        boolean isReachable = !network.isBlocked(peer, process.getNodeId()) && network.hasPower(peer);
+        isPaddingHeld = (++periodCount % TransportLimits.PADDING_PERIODS == 0 || isPaddingHeld)
+                && network.dropsPadding(peer, process.getNodeId());
+        boolean isReachable = !isInputHeld() && network.hasPower(peer);
         if (remote != null && remote.isClosed && isReachable) {
             receiveClose();
         } else if (remote != null && isReachable && !remote.process.getLoop().isPaused()) {
@@ -191,6 +200,17 @@ final class SimulatedConnection<S, M> implements Connection<S> {
             isDeliveryScheduled = true;
             process.getLoop().scheduleInput(packet.arrivalNanos() - network.getNowNanos(), this::deliverPacket);
         }
+    }
+
+    private boolean isInputHeld() {
+        NodeId nodeId = process.getNodeId();
+        Packet packet = inboundPackets.peek();
+        return network.isBlocked(peer, nodeId)
+                || (isServerSide && network.isPortClosed(peer, nodeId))
+                || (isPaddingHeld && network.dropsPadding(peer, nodeId))
+                || (packet != null
+                        && packet.bytes() != null
+                        && network.isTooLarge(peer, nodeId, packet.bytes().length));
     }
 
     private SimulatedCpu getCpu() {
@@ -226,7 +246,7 @@ final class SimulatedConnection<S, M> implements Connection<S> {
 
     private void deliverPacket() {
         isDeliveryScheduled = false;
-        if (inboundPackets.isEmpty() || network.isBlocked(peer, process.getNodeId())) {
+        if (inboundPackets.isEmpty() || isInputHeld()) {
             return;
         }
         Packet packet = inboundPackets.remove();

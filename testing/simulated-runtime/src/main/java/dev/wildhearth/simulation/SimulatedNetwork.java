@@ -32,6 +32,8 @@ public final class SimulatedNetwork {
     private final SimulatedTopology topology;
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Link> rejectedLinks = new HashSet<>();
+    private final Set<Link> closedPorts = new HashSet<>();
+    private final Map<Link, Integer> maxMessageBytes = new HashMap<>();
     private final List<SimulatedConnection<?, ?>> connections = new ArrayList<>();
     private final Map<NodeId, Long> ingressDelayNanos = new HashMap<>();
     private final Map<NodeId, Uplink> uplinks = new HashMap<>();
@@ -122,8 +124,30 @@ public final class SimulatedNetwork {
         rejectedLinks.add(new Link(source, destination));
     }
 
-    /** Unblocks every link, and removes all reject rules. */
+    /** Holds what {@code client} sends on its own connections to {@code server}, like a firewall's drop rule for a port. */
+    public void closePort(NodeId client, NodeId server) {
+        closedPorts.add(new Link(client, server));
+    }
+
+    /**
+     * Holds each connection from {@code source} to {@code destination} at its first message above {@code maxBytes}, like
+     * an MTU black hole. Below {@link TransportLimits#MIN_PADDING_BYTES}, that includes the transport's padding.
+     */
+    public void limitMessageSize(NodeId source, NodeId destination, int maxBytes) {
+        maxMessageBytes.put(new Link(source, destination), maxBytes);
+    }
+
+    /** Undoes {@link #closePort} and {@link #limitMessageSize}. */
+    public void removeFilters(NodeId source, NodeId destination) {
+        closedPorts.remove(new Link(source, destination));
+        maxMessageBytes.remove(new Link(source, destination));
+        connections.forEach(SimulatedConnection::scheduleDelivery);
+    }
+
+    /** Unblocks every link, and removes all reject rules and filters. */
     public void heal() {
+        closedPorts.clear();
+        maxMessageBytes.clear();
         rejectedLinks.clear();
         blockedLinks.clear();
         connections.forEach(SimulatedConnection::scheduleDelivery);
@@ -169,6 +193,19 @@ public final class SimulatedNetwork {
         return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, destination));
     }
 
+    boolean isPortClosed(NodeId client, NodeId server) {
+        return !closedPorts.isEmpty() && closedPorts.contains(new Link(client, server));
+    }
+
+    boolean isTooLarge(NodeId source, NodeId destination, int byteCount) {
+        return !maxMessageBytes.isEmpty()
+                && byteCount > maxMessageBytes.getOrDefault(new Link(source, destination), Integer.MAX_VALUE);
+    }
+
+    boolean dropsPadding(NodeId source, NodeId destination) {
+        return isTooLarge(source, destination, TransportLimits.MIN_PADDING_BYTES);
+    }
+
     boolean isRefused(NodeId source, NodeId destination) {
         if (rejectedLinks.contains(new Link(source, destination))) {
             return true;
@@ -178,7 +215,10 @@ public final class SimulatedNetwork {
     }
 
     private boolean isReachable(NodeId source, NodeId destination) {
-        return !isBlocked(source, destination) && !isBlocked(destination, source) && hasPower(destination);
+        return !isBlocked(source, destination)
+                && !isBlocked(destination, source)
+                && !isPortClosed(source, destination)
+                && hasPower(destination);
     }
 
     boolean hasPower(NodeId nodeId) {
@@ -242,7 +282,10 @@ public final class SimulatedNetwork {
         SimulatedProcess server = node == null ? null : node.getProcess();
         if (isRefused(clientId, serverId)) {
             client.receiveClose();
-        } else if (server == null || !isReachable(clientId, serverId)) {
+        } else if (server == null
+                || !isReachable(clientId, serverId)
+                || dropsPadding(clientId, serverId)
+                || dropsPadding(serverId, clientId)) {
             scheduler.schedule(CONNECT_RETRANSMISSION_NANOS, () -> attemptHandshake(client, protocol, deadlineNanos));
         } else {
             server.enqueueConnection(client, protocol);

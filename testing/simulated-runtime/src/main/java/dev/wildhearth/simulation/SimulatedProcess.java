@@ -113,6 +113,7 @@ final class SimulatedProcess implements Network {
         Protocol<Q, R> protocol = listener.protocol();
         var server = new SimulatedConnection<>(
                 network, this, client.getProcess().getNodeId(), protocol.responseCodec(), protocol.requestCodec());
+        server.markServerSide();
         network.registerConnection(server);
         server.attachRemote(client);
         client.attachRemote(server);

@@ -51,7 +51,9 @@ final class FrameSocket {
     private long unwrittenBytes;
 
     private int silentPeriodCount;
+    private int periodCount;
     private boolean hasSentInPeriod;
+    private boolean hasSentPadding;
     private boolean hasInputSincePoll;
     private boolean isWritable = true;
     private boolean isClosed;
@@ -131,6 +133,9 @@ final class FrameSocket {
             return;
         }
         unflushedFrames = null;
+        if (!hasSentPadding) {
+            sendPadding();
+        }
         if (gate.isOpen()) {
             writeFrames(frames.internalNioBuffer(0, frames.readableBytes()));
         } else {
@@ -179,10 +184,23 @@ final class FrameSocket {
     void checkKeepalive() {
         if (++silentPeriodCount > TransportLimits.MAX_SILENT_PERIODS) {
             fail("keepalive timeout");
+        } else if (++periodCount % TransportLimits.PADDING_PERIODS == 0 && peer != null && !isClosed) {
+            sendPadding();
         } else if (!hasSentInPeriod) {
             sendFrame(FrameType.PING, new byte[0], 0);
         }
         hasSentInPeriod = false;
+    }
+
+    /**
+     * Fills a TCP segment with pings. A link that drops only large packets thereby fails for all its connections, instead
+     * of passing the heartbeats that keep leaders and sessions alive. See journal/design/padded-keepalives.md.
+     */
+    private void sendPadding() {
+        ByteBuffer pings = FrameType.encodePings(NativeTransport.selectPaddingBytes(requireNonNull(channel)));
+        hasSentPadding = true;
+        unwrittenBytes += pings.remaining();
+        gate.submitOutbound(() -> writeFrames(pings));
     }
 
     private long countQueuedBytes() {

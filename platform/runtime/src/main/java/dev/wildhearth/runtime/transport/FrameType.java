@@ -35,6 +35,15 @@ enum FrameType {
         throw new DecodingException("unknown frame type: code=" + code);
     }
 
+    /** Returns as many pings as fill at least {@code minBytes}. */
+    static ByteBuffer encodePings(int minBytes) {
+        ByteBuffer frames = ByteBuffer.allocate(Math.ceilDiv(minBytes, HEADER_BYTES) * HEADER_BYTES);
+        while (frames.hasRemaining()) {
+            frames.putInt(0).put((byte) PING.code);
+        }
+        return frames.flip();
+    }
+
     void writeFrame(ByteBuf output, List<ByteBuffer> payload, int length) {
         output.ensureWritable(HEADER_BYTES + length).writeInt(length).writeByte(code);
         for (ByteBuffer segment : payload) {

@@ -48,6 +48,7 @@ public final class NativeTransport {
 
     private static final boolean HAS_RETRANSMISSION_LIMIT = Files.exists(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms"));
     private static final int MAX_RETRANSMISSION_MILLIS = 1000;
+    private static final int JUMBO_FRAME_BYTES = 9216;
 
     private NativeTransport() {}
 
@@ -113,6 +114,25 @@ public final class NativeTransport {
     static void limitRetransmissionBackoff(Channel channel) {
         if (HAS_RETRANSMISSION_LIMIT && channel.isOpen()) {
             channel.config().setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_MILLIS);
+        }
+    }
+
+    /** Returns the size of a full TCP segment on {@code channel}. That of a loopback interface counts as Ethernet's. */
+    static int selectPaddingBytes(Channel channel) {
+        long segmentBytes = readSegmentBytes(channel);
+        return segmentBytes > JUMBO_FRAME_BYTES
+                ? TransportLimits.MIN_PADDING_BYTES
+                : Math.max((int) segmentBytes, TransportLimits.MIN_PADDING_BYTES);
+    }
+
+    /** Returns 0 without epoll, and if the socket has closed or a sandbox refuses the option. */
+    private static long readSegmentBytes(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket && socket.isOpen()
+                    ? socket.tcpInfo().sndMss()
+                    : 0;
+        } catch (ChannelException _) {
+            return 0;
         }
     }
 

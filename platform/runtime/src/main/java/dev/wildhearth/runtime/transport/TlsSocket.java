@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -74,6 +75,7 @@ final class TlsSocket extends ChannelInboundHandlerAdapter {
     private boolean isHandshakeReported;
     private boolean hasInputEnded;
     private boolean isClosing;
+    private boolean isAwaitingPeerClose;
 
     TlsSocket(Channel channel, SslContext tlsContext, Buffers buffers, Listener listener) {
         this.channel = channel;
@@ -229,6 +231,9 @@ final class TlsSocket extends ChannelInboundHandlerAdapter {
             hasInputEnded = true;
             listener.onInputEnded();
         }
+        if (isAwaitingPeerClose) {
+            closeChannel();
+        }
     }
 
     private void failSocket(Throwable cause) {
@@ -253,6 +258,16 @@ final class TlsSocket extends ChannelInboundHandlerAdapter {
         if (!isClosing) {
             listener.onBacklogReduced();
         } else if (getBacklogBytes() == 0) {
+            closeAfterPeer();
+        }
+    }
+
+    /** The kernel still holds the end of a backlog. If the socket were closed, the peer's next ping would discard it. */
+    private void closeAfterPeer() {
+        if (!hasInputEnded && channel.isOpen() && channel instanceof DuplexChannel duplexChannel) {
+            isAwaitingPeerClose = true;
+            var _ = duplexChannel.shutdownOutput();
+        } else {
             closeChannel();
         }
     }

@@ -11,6 +11,12 @@ public final class TransportLimits {
     /** A connection closes after this many consecutive periods without input. A local pause counts as one period. */
     public static final int MAX_SILENT_PERIODS = 5;
 
+    /** Each side of a connection sends a full TCP segment of pings before its first frame, and then once in this many periods. */
+    public static final int PADDING_PERIODS = 4;
+
+    /** The least size of that padding, which is the segment size of Ethernet. */
+    public static final int MIN_PADDING_BYTES = 1460;
+
     /** A connection becomes unwritable above this many queued bytes. */
     public static final int HIGH_WATERMARK_BYTES = 2 << 20;
 

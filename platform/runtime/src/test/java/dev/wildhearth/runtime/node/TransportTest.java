@@ -18,12 +18,15 @@ import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.runtime.tls.Credential;
 import dev.wildhearth.runtime.tls.TlsContexts;
+import dev.wildhearth.runtime.transport.TransportLimits;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -103,6 +106,21 @@ class TransportTest {
         server.close();
         assertThat(recorder.takeEvent()).isEqualTo(CLOSED);
         assertThat(exchangeGreeting(client, PROTOCOL)).isEqualTo(CLOSED);
+    }
+
+    /** The server closes the silent connection after the second padding, and its plain pings have a few bytes. */
+    @Test
+    void sendsFullSegmentOfPingsBeforeFirstFrameAndPeriodically() throws IOException {
+        var tls = new TlsContexts(
+                nodes.directory.getCredentialFile(CLIENT_ID), nodes.directory.getTrustedCertificatesFile());
+        int port = nodes.directory.loadConfig().getNode(SERVER_ID).getPort();
+        int expectedBytes = 2 * TransportLimits.MIN_PADDING_BYTES;
+
+        try (var socket =
+                tls.createJdkContext().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+            assertThat(socket.getInputStream().readNBytes(expectedBytes))
+                    .isEqualTo(HexFormat.of().parseHex("0000000002".repeat(expectedBytes / 5)));
+        }
     }
 
     @Test

@@ -117,9 +117,11 @@ final class FaultInjector {
     }
 
     private Fault blockLinks(List<NodeId> firstSide, List<NodeId> secondSide) {
-        return switch (choices.random().nextInt(4)) {
+        return switch (choices.random().nextInt(6)) {
             case 0 -> links.blockOneWay(firstSide, secondSide);
             case 1 -> links.blockOneWay(secondSide, firstSide);
+            case 2 -> links.closePorts(firstSide, secondSide);
+            case 3 -> links.limitMessageSize(firstSide, secondSide, choices.drawElement(List.of(500, 1400, 4000)));
             default -> links.blockBothWays(firstSide, secondSide);
         };
     }

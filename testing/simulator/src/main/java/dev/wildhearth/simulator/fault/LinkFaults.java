@@ -1,10 +1,12 @@
 package dev.wildhearth.simulator.fault;
 
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.simulation.SimulatedNetwork;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Blocks links, and records their outages for the checker. */
@@ -31,6 +33,35 @@ public final class LinkFaults {
                         .toList());
     }
 
+    /** Drops what {@code clients} send to the ports of {@code servers}. Connections in the other direction work. */
+    public Fault closePorts(List<NodeId> clients, List<NodeId> servers) {
+        return filterLinks(
+                clients + " -> ports of " + servers,
+                listLinks(clients, servers).toList(),
+                link -> getNetwork().closePort(link.source(), link.destination()));
+    }
+
+    /** Passes only messages of up to {@code maxBytes} between the two sides. */
+    public Fault limitMessageSize(List<NodeId> firstSide, List<NodeId> secondSide, int maxBytes) {
+        return filterLinks(
+                "%s <-> %s maxBytes=%d".formatted(firstSide, secondSide, maxBytes),
+                Stream.concat(listLinks(firstSide, secondSide), listLinks(secondSide, firstSide))
+                        .toList(),
+                link -> getNetwork().limitMessageSize(link.source(), link.destination(), maxBytes));
+    }
+
+    private SimulatedNetwork getNetwork() {
+        return cluster.getSimulation().getNetwork();
+    }
+
+    /** A filtered link still passes some messages, so the checker is told of no outage. */
+    private Fault filterLinks(String description, List<Link> links, Consumer<Link> filter) {
+        links.forEach(filter);
+        return new Fault(
+                description,
+                () -> links.forEach(link -> getNetwork().removeFilters(link.source(), link.destination())));
+    }
+
     private static Stream<Link> listLinks(List<NodeId> sources, List<NodeId> destinations) {
         return sources.stream()
                 .flatMap(source -> destinations.stream()
@@ -40,7 +71,7 @@ public final class LinkFaults {
 
     private Fault blockLinks(String description, List<Link> links) {
         for (Link link : links) {
-            cluster.getSimulation().getNetwork().blockLink(link.source(), link.destination());
+            getNetwork().blockLink(link.source(), link.destination());
             startMillisByLink.putIfAbsent(link, cluster.getClockMillis());
         }
         return new Fault(description, () -> links.forEach(this::unblockLink));
@@ -55,7 +86,7 @@ public final class LinkFaults {
                             link.destination().toString(),
                             startMillis,
                             cluster.getClockMillis());
-            cluster.getSimulation().getNetwork().unblockLink(link.source(), link.destination());
+            getNetwork().unblockLink(link.source(), link.destination());
         }
     }
 }
