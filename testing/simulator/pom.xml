@@ -58,6 +58,12 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-launcher</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-test-support</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

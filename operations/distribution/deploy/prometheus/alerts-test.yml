@@ -240,3 +240,35 @@ tests:
       exp_annotations: {summary: "An area saturates its worker; see `inspect hottest`."}
   - {alertname: WildhearthEditsRefused, eval_time: 23m}
   - {alertname: WildhearthCapacityLow, eval_time: 23m}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_store_unreadable_copy{node="a",partition="0"}', values: 1+0x500}
+  - {series: 'wildhearth_store_unreadable_copy{node="b",partition="1"}', values: 1+0x500}
+  - {series: 'wildhearth_store_unreadable_copy{node="b",partition="0"}', values: 0+0x24 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthPartitionUnreadable, eval_time: 110s}
+  - alertname: WildhearthPartitionUnreadable
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page}
+      exp_annotations: {summary: "Partitions have too few readable copies; `cluster status` names the stores."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_node_unreachable_partitions{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthStoresUnreachable, eval_time: 15s}
+  - alertname: WildhearthStoresUnreachable
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, node: "n"}
+      exp_annotations: {summary: "n reaches too few stores, so some logins and edits fail."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_node_disconnected_voters{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthReplicaLinkDown, eval_time: 15s}
+  - alertname: WildhearthReplicaLinkDown
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "n has no connection from another voter, so redundancy is reduced."}

@@ -12,6 +12,21 @@ groups:
     for: 15s
     labels: {severity: page}
     annotations: {summary: "{{ $labels.node }} cannot save edits; `cluster status` has the reason."}
+  - alert: WildhearthPartitionUnreadable
+    expr: count(sum by (partition) (wildhearth_store_unreadable_copy) >= 2)
+    for: 30s
+    labels: {severity: page}
+    annotations: {summary: "Partitions have too few readable copies; `cluster status` names the stores."}
+  - alert: WildhearthStoresUnreachable
+    expr: wildhearth_node_unreachable_partitions > 0
+    for: 30s
+    labels: {severity: page}
+    annotations: {summary: "{{ $labels.node }} reaches too few stores, so some logins and edits fail."}
+  - alert: WildhearthReplicaLinkDown
+    expr: wildhearth_node_disconnected_voters > 0
+    for: 5m
+    labels: {severity: ticket}
+    annotations: {summary: "{{ $labels.node }} has no connection from another voter, so redundancy is reduced."}
   - alert: WildhearthStorageNodeDown
     expr: up{job="wildhearth", role=~"lock|commitlog|chunkstore"} == 0
     for: 2m

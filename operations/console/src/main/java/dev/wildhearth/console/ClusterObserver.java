@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Owns every connection to the cluster except players' own. It exists only while a page is requesting data. */
 final class ClusterObserver implements Closeable {
@@ -116,7 +117,11 @@ final class ClusterObserver implements Closeable {
         return new HealthSummary(
                 nodes,
                 observation.listSavingFailures(),
-                observation.listWarnings(),
+                Stream.concat(
+                                observation.listSavingUnknowns().stream()
+                                        .map(reason -> "whether edits are being saved is unknown: " + reason),
+                                observation.listWarnings().stream())
+                        .toList(),
                 Overload.summarizeStatuses(observation.statuses()).describeOverload(),
                 new ClusterVersions(observation.statuses()).findActiveVersion().orElse(0));
     }

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -238,12 +239,30 @@ public final class Cluster implements Closeable {
 
     /** Asks all nodes and, if the directory has the administrator's credential, the commit log's leader. */
     public ClusterHealth fetchHealth(Duration logTimeout) {
+        return fetchHealth(logTimeout, _ -> true);
+    }
+
+    /** Like {@link #fetchHealth}, but asks the log only about stores of a release that does not report its copies. */
+    ClusterHealth fetchHealthForTurn() {
+        return fetchHealth(
+                LOG_STATUS_TIMEOUT,
+                status -> status.id().role() == Role.CHUNKSTORE
+                        && status.hasAnswered()
+                        && status.reachability().isEmpty());
+    }
+
+    /** Returns whether the directory has the administrator's credential. A host's exported directory does not. */
+    public boolean hasAdminCredential() {
+        return admin.hasCredential();
+    }
+
+    private ClusterHealth fetchHealth(Duration logTimeout, Predicate<NodeStatus> needsLog) {
         ClusterConfig config = getConfig();
         List<NodeStatus> statuses = fetchStatuses(config.getAllNodes());
-        boolean canAskLog =
-                statuses.stream().anyMatch(status -> status.id().role() == Role.COMMITLOG && status.leader())
-                        && admin.hasCredential()
-                        && !new ClusterVersions(statuses).isOwnReleaseRefused();
+        boolean canAskLog = statuses.stream().anyMatch(needsLog)
+                && statuses.stream().anyMatch(status -> status.id().role() == Role.COMMITLOG && status.leader())
+                && admin.hasCredential()
+                && !new ClusterVersions(statuses).isOwnReleaseRefused();
         return new ClusterHealth(config, statuses, canAskLog ? admin.fetchLogStatus(logTimeout) : Optional.empty());
     }
 

@@ -5,14 +5,10 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,26 +19,13 @@ import java.util.stream.Stream;
 public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Optional<LogStatus> logStatus) {
     /** Returns the reasons for which some or all edits are not being saved. */
     public List<String> listSavingFailures() {
-        var reasons = new ArrayList<String>();
-        for (Role role : Quorums.REPLICA_ROLES) {
-            if (!hasMajority(role, Set.of())) {
-                reasons.add("the %s group has no majority: %s%s"
-                        .formatted(role, describeUnsettledNodes(role), describeAwaitedVoters(role)));
-            } else if (streamStatuses(role).noneMatch(NodeStatus::leader)) {
-                reasons.add("the %s group has no leader".formatted(role));
-            }
-        }
-        for (Role role : List.of(Role.WORKER, Role.GATEWAY)) {
-            if (streamStatuses(role).noneMatch(status -> status.state() == NodeStatus.State.SERVING)) {
-                reasons.add("no %s is serving: %s".formatted(role, describeUnsettledNodes(role)));
-            } else {
-                streamStatuses(role)
-                        .filter(status -> status.state() == NodeStatus.State.FAILING)
-                        .forEach(status -> reasons.add(status.describeState()));
-            }
-        }
-        logStatus.ifPresent(status -> reasons.addAll(listPartitionFailures(status)));
-        return reasons;
+        return createAvailability().listFailures();
+    }
+
+    /** Returns the reasons for which it is unknown whether edits are being saved, unless some are known not to be. */
+    public List<String> listSavingUnknowns() {
+        Availability availability = createAvailability();
+        return availability.listFailures().isEmpty() ? availability.listUnknowns() : List.of();
     }
 
     /** Returns the reasons for which the world has fewer working copies than it should. */
@@ -54,7 +37,7 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
                         .formatted(
                                 status.underReplicatedPartitionCount(),
                                 status.blockedPartitions().size())));
-        Stream.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE)
+        Quorums.STATEFUL_ROLES.stream()
                 .flatMap(this::streamStatuses)
                 .filter(status -> !status.state().isSettled())
                 .forEach(status -> reasons.add(status.id() + " is " + status.state()));
@@ -70,6 +53,13 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
     public List<String> listWarnings() {
         var warnings = new ArrayList<>(Quorums.listZoneWarnings(topology));
         statuses.forEach(status -> status.warnings().forEach(warning -> warnings.add(status.id() + ": " + warning)));
+        for (Role role : Quorums.REPLICA_ROLES) {
+            List<String> missingLinks = createAvailability().getGroup(role).listMissingLinks();
+            if (!missingLinks.isEmpty()) {
+                warnings.add(
+                        "replicas do not reach each other: role=%s missing_links=%s".formatted(role, missingLinks));
+            }
+        }
         var nodesByVersion = new TreeMap<String, List<NodeId>>();
         statuses.forEach(status -> status.version()
                 .ifPresent(version -> nodesByVersion
@@ -90,130 +80,49 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         return warnings;
     }
 
-    /** Describes each group that has a majority now, and would have none without {@code stoppedNodes}. */
+    /** Describes each group that may commit now, and is not known to commit without {@code stoppedNodes}. */
     public List<String> listBrokenQuorums(Set<NodeId> stoppedNodes) {
-        return Quorums.REPLICA_ROLES.stream()
-                .filter(role -> hasMajority(role, Set.of()) && !hasMajority(role, stoppedNodes))
-                .map(role -> {
-                    List<NodeId> replicas = topology.getNodes(role).stream()
-                            .filter(stoppedNodes::contains)
-                            .toList();
-                    return "role=%s ids=%s zones=%s %s"
-                            .formatted(
-                                    role,
-                                    replicas,
-                                    replicas.stream()
-                                            .map(topology::getZone)
-                                            .distinct()
-                                            .toList(),
-                                    describeUnsettledNodes(role))
-                            .strip();
-                })
-                .toList();
+        return createAvailability().listBrokenQuorums(stoppedNodes);
     }
 
-    private List<String> listPartitionFailures(LogStatus status) {
-        var reasons = new ArrayList<String>();
-        status.waitReason().ifPresent(reasons::add);
-        status.describeStops().forEach(stop -> reasons.add(stop + "; see `world branches`"));
-        Set<NodeId> answeringStores = streamStatuses(Role.CHUNKSTORE)
-                .filter(NodeStatus::hasAnswered)
-                .map(NodeStatus::id)
-                .collect(Collectors.toSet());
-        long offlineCount = status.partitionMap().assignments().stream()
-                .filter(assignment -> Collections.disjoint(assignment.servingStores(), answeringStores))
-                .count();
-        if (offlineCount > 0) {
-            reasons.add("partitions have no running store: partition_count=" + offlineCount);
+    /** Describes what `cluster down` of {@code stoppedNodes} would or could stop. */
+    public List<String> listStopObstacles(Set<NodeId> stoppedNodes) {
+        Availability availability = createAvailability();
+        var obstacles = new ArrayList<>(availability.listBrokenQuorums(stoppedNodes));
+        if (Quorums.REPLICA_ROLES.stream()
+                .noneMatch(role -> availability.getGroup(role).judgeCommits(Set.of()) == Verdict.NO)) {
+            availability.describeBrokenPartitions(stoppedNodes).ifPresent(obstacles::add);
         }
-        // The log learns of a new copy only after its store has begun to serve.
-        Set<NodeId> settledStores = streamStatuses(Role.CHUNKSTORE)
-                .filter(store -> store.state().isSettled())
-                .map(NodeStatus::id)
-                .collect(Collectors.toSet());
-        List<Integer> lostPartitions = status.partitionsWithoutCopy().stream()
-                .filter(partition -> Collections.disjoint(
-                        status.partitionMap().assignments().get(partition).servingStores(), settledStores))
-                .toList();
-        if (!lostPartitions.isEmpty()) {
-            reasons.add("partitions have no intact copy on a running store: partition_count=%d first_partition=%d"
-                    .formatted(lostPartitions.size(), lostPartitions.getFirst()));
+        return obstacles;
+    }
+
+    /** Describes what a restart of {@code nodeId} would or could stop. A group of one replica always stops. */
+    public List<String> listRestartObstacles(NodeId nodeId) {
+        if (!Quorums.STATEFUL_ROLES.contains(nodeId.role())) {
+            return createAvailability().describeNeededLinks(nodeId).stream().toList();
         }
-        List<Integer> unreadablePartitions = IntStream.range(
-                        0, status.partitionMap().assignments().size())
-                .filter(partition -> !lostPartitions.contains(partition))
-                .filter(partition -> {
-                    List<NodeId> stores =
-                            status.partitionMap().assignments().get(partition).servingStores();
-                    long readableCount = stores.stream()
-                            .filter(store -> settledStores.contains(store)
-                                    || (answeringStores.contains(store) && status.hasIntactCopy(store, partition)))
-                            .count();
-                    // A read needs two of three copies, or one of fewer.
-                    return !Collections.disjoint(stores, answeringStores) && readableCount < (stores.size() + 1) / 2;
-                })
-                .boxed()
-                .toList();
-        if (!unreadablePartitions.isEmpty()) {
-            reasons.add("partitions have too few readable copies: partition_count=%d first_partition=%d store_ids=%s"
-                    .formatted(
-                            unreadablePartitions.size(),
-                            unreadablePartitions.getFirst(),
-                            unreadablePartitions.stream()
-                                    .flatMap(partition ->
-                                            status.partitionMap().assignments().get(partition).servingStores().stream())
-                                    .filter(store -> !settledStores.contains(store))
-                                    .distinct()
-                                    .sorted()
-                                    .toList()));
-        }
-        if (!status.blockedPartitions().isEmpty()) {
-            reasons.add("partitions are blocked until their stores flush: partition_count="
-                    + status.blockedPartitions().size());
-        }
-        return reasons;
+        boolean isOnlyVoter = Quorums.REPLICA_ROLES.contains(nodeId.role())
+                && createAvailability().getGroup(nodeId.role()).getVoters().equals(List.of(nodeId));
+        return isOnlyVoter ? List.of() : listStopObstacles(Set.of(nodeId));
     }
 
-    private boolean hasMajority(Role role, Set<NodeId> excludedNodes) {
-        List<NodeId> voters = listVoters(role);
-        long servingCount = streamStatuses(role)
-                .filter(status -> status.state() == NodeStatus.State.SERVING
-                        && voters.contains(status.id())
-                        && !excludedNodes.contains(status.id()))
-                .count();
-        return servingCount > voters.size() / 2;
+    /** Returns whether {@code nodeId} is a serving store, and nothing describes the copies of a peer of release 0.5.0. */
+    boolean lacksReportOfPeerCopies(NodeId nodeId) {
+        return logStatus.isEmpty()
+                && streamStatuses(Role.CHUNKSTORE)
+                        .anyMatch(status -> status.id().equals(nodeId) && status.state() == NodeStatus.State.SERVING)
+                && streamStatuses(Role.CHUNKSTORE)
+                        .anyMatch(status -> !status.id().equals(nodeId)
+                                && status.hasAnswered()
+                                && status.reachability().isEmpty());
     }
 
-    /** Prefers the leader's report, and then a serving replica's. Without any, every listed replica that may vote counts. */
-    private List<NodeId> listVoters(Role role) {
-        return streamStatuses(role)
-                .filter(status -> !status.voters().isEmpty())
-                .max(Comparator.comparing(NodeStatus::leader)
-                        .thenComparing(status -> status.state() == NodeStatus.State.SERVING))
-                .map(NodeStatus::voters)
-                .orElseGet(() -> streamStatuses(role)
-                        .filter(status -> status.state() != NodeStatus.State.STANDBY
-                                && status.state() != NodeStatus.State.RETIRED)
-                        .map(NodeStatus::id)
-                        .toList());
+    boolean mayOtherNodeRun(Set<NodeId> nodeIds) {
+        return createAvailability().mayOtherNodeRun(nodeIds);
     }
 
-    /** Explains a group without a majority that has a restarted and a missing voter. Returns "" for any other. */
-    private String describeAwaitedVoters(Role role) {
-        var awaitedIds = new ArrayList<>(listVoters(role));
-        streamStatuses(role).filter(NodeStatus::hasAnswered).forEach(status -> awaitedIds.remove(status.id()));
-        return awaitedIds.isEmpty()
-                        || streamStatuses(role).noneMatch(status -> status.state() == NodeStatus.State.RECOVERING)
-                ? ""
-                : "; after a restart it waits for all its replicas, so start the missing ones, or see `cluster force-rejoin` in the runbook if they cannot return: awaited_ids="
-                        + awaitedIds;
-    }
-
-    private String describeUnsettledNodes(Role role) {
-        return streamStatuses(role)
-                .filter(status -> !status.state().isSettled())
-                .map(NodeStatus::describeState)
-                .collect(Collectors.joining(", "));
+    private Availability createAvailability() {
+        return new Availability(topology, statuses, logStatus);
     }
 
     private Stream<NodeStatus> streamStatuses(Role role) {

@@ -86,6 +86,7 @@ final class NodeObserver implements Closeable {
                 0,
                 List.of(),
                 Degradation.NONE,
+                Optional.empty(),
                 Optional.empty());
     }
 

@@ -2,6 +2,8 @@ package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
+import dev.wildhearth.runtime.operations.StatusReport;
 import dev.wildhearth.runtime.operations.VersionStatus;
 import java.time.Instant;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.OptionalLong;
  * @param restarting whether `cluster restart` or `cluster down` has claimed its turn
  * @param voters of its replica group, or none if it reports none
  * @param versionStatus empty if the node does not answer, or runs release 0.3.0 or earlier
+ * @param reachability empty if the node does not answer, or runs release 0.5.0 or earlier
  */
 public record NodeStatus(
         NodeId id,
@@ -32,7 +35,8 @@ public record NodeStatus(
         long unverifiedCopyCount,
         List<NodeId> voters,
         Degradation degradation,
-        Optional<VersionStatus> versionStatus) {
+        Optional<VersionStatus> versionStatus,
+        Optional<Reachability> reachability) {
     /** The states of {@link Server}, one for a node with problems, and two for a node that does not answer. */
     public enum State {
         /** A node of this machine that has no process. */
@@ -61,6 +65,16 @@ public record NodeStatus(
     /** Returns a sentence with the state and the problems. */
     public String describeState() {
         return "%s is %s%s".formatted(id, state, problems.isEmpty() ? "" : ": " + String.join("; ", problems));
+    }
+
+    boolean isSlow() {
+        return warnings.stream().anyMatch(warning -> warning.startsWith(StatusReport.SLOW_WARNING_PREFIX));
+    }
+
+    boolean isConnectedTo(NodeId peer) {
+        return reachability
+                .filter(known -> known.connectedNodes().contains(peer))
+                .isPresent();
     }
 
     public boolean hasAnswered() {

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Release;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.operations.VersionStatus;
 import dev.wildhearth.runtime.tls.TlsContexts;
@@ -16,19 +18,23 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Reads nodes' operations ports. A node that does not answer gives an empty result. */
 final class OperationsClient implements Closeable {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** Bounds a request even if this process is never idle. */
+    private static final Duration MAX_DURATION = Duration.ofSeconds(60);
+
     /** Stands for a release whose nodes report no version. */
     private static final String UNREPORTED_VERSION = "0.1.0-or-older";
 
     private final ObjectMapper mapper = new ObjectMapper();
+    private final IdleTimeout idleTimeout = new IdleTimeout();
     private final HttpClient httpClient;
 
     OperationsClient(TlsContexts tlsContexts) {
@@ -36,7 +42,8 @@ final class OperationsClient implements Closeable {
                 .sslContext(tlsContexts.createJdkContext())
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(TIMEOUT)
+                .executor(idleTimeout)
+                .connectTimeout(MAX_DURATION)
                 .build();
     }
 
@@ -57,15 +64,12 @@ final class OperationsClient implements Closeable {
 
     private CompletableFuture<Optional<String>> fetchText(NodeConfig node, String path) {
         var request = HttpRequest.newBuilder(node.getOperationsUri().resolve(path))
-                .timeout(TIMEOUT)
+                .timeout(MAX_DURATION)
                 .build();
-        return httpClient
-                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                // The request's own timeout ends with the response headers.
-                .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle((response, failure) -> failure == null && response.statusCode() == 200
-                        ? Optional.of(response.body())
-                        : Optional.empty());
+        var exchange = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        idleTimeout.cancelAfterTimeout(exchange, TIMEOUT);
+        return exchange.handle((response, failure) ->
+                failure == null && response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty());
     }
 
     private NodeStatus parseStatus(String json) {
@@ -83,19 +87,39 @@ final class OperationsClient implements Closeable {
                             .map(Instant::parse),
                     status.path("restarting").asBoolean(),
                     status.path("unverified_copy_count").asLong(),
-                    status.path("voters")
-                            .valueStream()
-                            .map(voter -> NodeId.parse(voter.asText()))
-                            .toList(),
+                    parseNodeIds(status.path("voters")),
                     new Degradation(
                             parseConstant(status.path("degradation"), Degradation.Step.NONE),
                             parseConstant(status.path("bottleneck"), Degradation.Bottleneck.UNKNOWN)),
                     Optional.of(status)
                             .filter(_ -> status.has("cluster_version"))
-                            .map(OperationsClient::parseVersions));
+                            .map(OperationsClient::parseVersions),
+                    Optional.of(status)
+                            .filter(_ -> status.has("connected_ids"))
+                            .map(OperationsClient::parseReachability));
         } catch (IOException e) {
             throw new ClusterException("malformed status: body=" + json, e);
         }
+    }
+
+    private static List<NodeId> parseNodeIds(JsonNode array) {
+        return array.valueStream().map(id -> NodeId.parse(id.asText())).toList();
+    }
+
+    private static Reachability parseReachability(JsonNode status) {
+        return new Reachability(
+                parseNodeIds(status.path("connected_ids")),
+                status.path("unreachable_partition_count").asInt(),
+                status.path("store_indexes_by_partition")
+                        .valueStream()
+                        .map(indexes -> indexes.valueStream()
+                                .map(index -> new NodeId(Role.CHUNKSTORE, index.asInt()))
+                                .toList())
+                        .toList(),
+                status.path("readable_partitions")
+                        .valueStream()
+                        .map(JsonNode::asInt)
+                        .toList());
     }
 
     private static VersionStatus parseVersions(JsonNode status) {

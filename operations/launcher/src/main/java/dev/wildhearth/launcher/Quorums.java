@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 /** The majorities that the lock service and the commit log need. */
 public final class Quorums {
     static final List<Role> REPLICA_ROLES = List.of(Role.LOCK, Role.COMMITLOG);
+    static final List<Role> STATEFUL_ROLES = List.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE);
 
     private Quorums() {}
 

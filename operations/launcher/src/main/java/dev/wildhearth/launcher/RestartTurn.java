@@ -3,18 +3,22 @@ package dev.wildhearth.launcher;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.Durations;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.Closeable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right to stop one node while all others of its role serve, also against commands on other hosts.
+ * The right to stop one node while all others of its role serve and can do without it, also against commands on other hosts.
  *
  * <p>A command claims the turn by locking a file, which its node reports in its status. Only then does it read its peers'
  * statuses, so of two concurrent commands at least one sees the other's claim. The one with the higher node id withdraws.
@@ -27,11 +31,19 @@ public final class RestartTurn implements Closeable {
     private final NodeId nodeId;
     private final Path lockFile;
     private final Supplier<List<NodeStatus>> peerStatusSource;
+    private final Supplier<List<String>> obstacleSource;
+    private final Set<NodeId> restartedPeers = new HashSet<>();
+    private List<String> obstacles = List.of();
     private @Nullable ProcessLock claim;
     private List<NodeStatus> awaitedPeers = List.of();
     private long noFailedPeerNanos = System.nanoTime();
 
-    RestartTurn(NodeId nodeId, Path lockFile, Supplier<List<NodeStatus>> peerStatusSource) {
+    RestartTurn(
+            NodeId nodeId,
+            Path lockFile,
+            Supplier<List<NodeStatus>> peerStatusSource,
+            Supplier<List<String>> obstacleSource) {
+        this.obstacleSource = obstacleSource;
         this.nodeId = nodeId;
         this.lockFile = lockFile;
         this.peerStatusSource = peerStatusSource;
@@ -40,9 +52,12 @@ public final class RestartTurn implements Closeable {
     /** Waits for the turn of {@code nodeId}, which lasts until the result is closed. */
     public static RestartTurn acquire(Cluster cluster, NodeId nodeId, Duration timeout) {
         var turn = new RestartTurn(
-                nodeId, cluster.getDirectory().getRestartLockFile(nodeId), () -> fetchPeerStatuses(cluster, nodeId));
+                nodeId,
+                cluster.getDirectory().getRestartLockFile(nodeId),
+                () -> fetchPeerStatuses(cluster, nodeId),
+                () -> fetchObstacles(cluster, nodeId));
         try {
-            Polling.waitUntil(turn::tryAcquire, timeout, turn::describeRefusal);
+            turn.waitForTurn(timeout);
             return turn;
         } catch (RuntimeException e) {
             turn.close();
@@ -58,11 +73,26 @@ public final class RestartTurn implements Closeable {
         }
     }
 
+    /** {@code timeout} starts again after one in which a further peer has had its turn, so any number of hosts can queue. */
+    void waitForTurn(Duration timeout) {
+        for (int previousCount = 0;
+                !Polling.pollUntil(this::tryAcquire, timeout);
+                previousCount = restartedPeers.size()) {
+            if (restartedPeers.size() == previousCount) {
+                throw new ClusterException(
+                        "timeout after %s: %s".formatted(Durations.formatDuration(timeout), describeRefusal()));
+            }
+        }
+    }
+
     /** Returns true only for statuses that were read while the claim was visible. */
     boolean tryAcquire() {
         awaitedPeers = peerStatusSource.get().stream()
                 .filter(peer -> peer.restarting() || !peer.state().isSettled())
                 .toList();
+        awaitedPeers.stream()
+                .filter(peer -> peer.restarting() && !peer.state().isSettled())
+                .forEach(peer -> restartedPeers.add(peer.id()));
         refuseIfPeerHasFailed();
         if (awaitedPeers.stream()
                 .anyMatch(peer -> !peer.state().isSettled() || peer.id().compareTo(nodeId) < 0)) {
@@ -73,7 +103,14 @@ public final class RestartTurn implements Closeable {
             claim = ProcessLock.tryAcquire(lockFile).orElse(null);
             return false;
         }
-        return awaitedPeers.isEmpty();
+        if (!awaitedPeers.isEmpty()) {
+            return false;
+        }
+        obstacles = obstacleSource.get();
+        if (!obstacles.isEmpty()) {
+            close();
+        }
+        return obstacles.isEmpty();
     }
 
     private void refuseIfPeerHasFailed() {
@@ -87,6 +124,10 @@ public final class RestartTurn implements Closeable {
     }
 
     private String describeRefusal() {
+        if (awaitedPeers.isEmpty() && !obstacles.isEmpty()) {
+            return "the cluster may stop saving edits without this node: id=%s%n%s"
+                    .formatted(nodeId, String.join("\n", obstacles));
+        }
         return awaitedPeers.isEmpty()
                 ? "another command is restarting the node: id=" + nodeId
                 : "a node is restarted only while all others of its role serve: id=%s%n%s"
@@ -97,6 +138,24 @@ public final class RestartTurn implements Closeable {
                                                 ? peer.id() + " is restarting or stopping"
                                                 : peer.describeState())
                                         .collect(Collectors.joining("\n")));
+    }
+
+    private static List<String> fetchObstacles(Cluster cluster, NodeId nodeId) {
+        ClusterHealth health = cluster.fetchHealthForTurn();
+        var obstacles = new ArrayList<>(health.listRestartObstacles(nodeId));
+        if (health.lacksReportOfPeerCopies(nodeId)) {
+            // The log's metrics need no administrator's credential, but do not name the store that lacks a copy.
+            double defectCount = health.statuses().stream()
+                    .filter(status -> status.id().role() == Role.COMMITLOG && status.leader())
+                    .flatMap(leader -> cluster.scrapeMetrics(leader.id()).stream())
+                    .mapToDouble(samples -> samples.getSum("wildhearth_log_under_replicated_partitions"))
+                    .max()
+                    .orElse(1);
+            if (defectCount > 0) {
+                obstacles.add("the commit log does not confirm that every partition has its copies");
+            }
+        }
+        return obstacles;
     }
 
     private static List<NodeStatus> fetchPeerStatuses(Cluster cluster, NodeId nodeId) {

@@ -1,7 +1,6 @@
 package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.Closeable;
@@ -9,13 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
- * The right to stop nodes while each replica group keeps its majority, also against commands on other hosts.
+ * The right to stop nodes while each replica group keeps its majority and each partition its readable copies, also against commands on other hosts.
  *
  * <p>Like {@link RestartTurn}, a command claims its replicas before it reads the statuses, and it counts the replicas
  * that others have claimed as stopped. Commands whose claims conflict withdraw them, and retry at random times.
@@ -37,12 +35,9 @@ public final class StopTurn implements Closeable {
         this.healthSource = healthSource;
     }
 
-    /** Waits for the turn, which lasts until the result is closed. It fails if a majority needs {@code nodeIds}. */
+    /** Waits for the turn, which lasts until the result is closed. It fails if a majority may need {@code nodeIds}. */
     public static StopTurn acquire(Cluster cluster, Set<NodeId> nodeIds) {
-        var turn = new StopTurn(cluster.getDirectory(), nodeIds, () -> {
-            ClusterConfig config = cluster.getConfig();
-            return new ClusterHealth(config, cluster.fetchStatuses(config.getAllNodes()), Optional.empty());
-        });
+        var turn = new StopTurn(cluster.getDirectory(), nodeIds, cluster::fetchHealthForTurn);
         if (!turn.listReplicas().isEmpty()
                 && !nodeIds.containsAll(cluster.getConfig().getAllNodes())) {
             Polling.waitUntil(
@@ -87,21 +82,22 @@ public final class StopTurn implements Closeable {
                 .toList();
         var stoppingNodes = new HashSet<>(nodeIds);
         otherNodes.stream().filter(NodeStatus::restarting).forEach(status -> stoppingNodes.add(status.id()));
-        List<String> brokenQuorums = health.listBrokenQuorums(stoppingNodes);
-        if (brokenQuorums.isEmpty() || otherNodes.stream().noneMatch(NodeStatus::hasAnswered)) {
+        List<String> obstacles = health.listStopObstacles(stoppingNodes);
+        if (obstacles.isEmpty() || !health.mayOtherNodeRun(nodeIds)) {
             return true;
         }
         if (!stoppingNodes.equals(nodeIds)) {
             return false;
         }
         throw new ClusterException(
-                "this would leave a group without a majority, and stop all edits; use --force to stop the nodes anyway:\n"
-                        + String.join("\n", brokenQuorums));
+                "this could leave a group or a partition without a majority, and stop edits; use --force to stop the nodes anyway:\n"
+                        + String.join("\n", obstacles));
     }
 
+    /** Includes the stores, which replicate partitions. */
     private List<NodeId> listReplicas() {
         return nodeIds.stream()
-                .filter(nodeId -> Quorums.REPLICA_ROLES.contains(nodeId.role()))
+                .filter(nodeId -> Quorums.STATEFUL_ROLES.contains(nodeId.role()))
                 .toList();
     }
 }

@@ -10,6 +10,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,10 @@ import org.junit.jupiter.api.Test;
 class ClusterHealthTest {
     private final Map<String, NodeStatus.State> statesById = new HashMap<>();
     private final Map<String, String> versionsById = new HashMap<>();
+
+    /** The stores from which the log's leader gets no report. */
+    private final Set<NodeId> silentStores = new HashSet<>();
+
     private ClusterConfig config = createConfig(3);
 
     @Test
@@ -46,6 +51,7 @@ class ClusterHealthTest {
                 2,
                 List.of(),
                 Degradation.NONE,
+                Optional.empty(),
                 Optional.empty());
 
         assertThat(new ClusterHealth(config, List.of(store), Optional.empty()).listReplicationDefects())
@@ -139,6 +145,12 @@ class ClusterHealthTest {
                 .isEmpty();
 
         statesById.put("chunkstore-1", NodeStatus.State.UNREACHABLE);
+        assertThat(observeHealth(createLogStatus(0, 1, 2, 3)).listSavingUnknowns())
+                .singleElement()
+                .asString()
+                .contains("may have too few readable copies", "partition_count=2");
+
+        silentStores.add(NodeId.parse("chunkstore-1"));
         assertThat(observeHealth(createLogStatus(0, 1, 2, 3)).listSavingFailures())
                 .singleElement()
                 .asString()
@@ -153,6 +165,21 @@ class ClusterHealthTest {
         assertThat(observeHealth(createLogStatus(0, 1, 2, 3)).listSavingFailures())
                 .isEmpty();
         assertThat(observeHealth(createLogStatus(0, 1, 3)).listSavingFailures())
+                .singleElement()
+                .asString()
+                .contains("too few readable copies", "partition_count=1 first_partition=2");
+    }
+
+    /** The log's status lists a copy as intact also while a comparison keeps its store from serving it. */
+    @Test
+    void countsNoIntactCopyThatItsStoreDoesNotServe() {
+        List<NodeStatus> statuses = observeHealth().statuses().stream()
+                .map(status -> status.id().role() == Role.CHUNKSTORE
+                        ? NodeStatuses.createStoreStatus(status.id(), List.of(0, 1, 3))
+                        : status)
+                .toList();
+
+        assertThat(new ClusterHealth(config, statuses, Optional.of(createLogStatus(0, 1, 2, 3))).listSavingFailures())
                 .singleElement()
                 .asString()
                 .contains("too few readable copies", "partition_count=1 first_partition=2");
@@ -179,7 +206,8 @@ class ClusterHealthTest {
     /** Returns the status of four partitions, in which every store reports {@code intactPartitions}. */
     private LogStatus createLogStatus(Integer... intactPartitions) {
         List<LogStatus.Store> stores = config.getNodes(Role.CHUNKSTORE).stream()
-                .map(store -> new LogStatus.Store(store, true, 0, 0, 0, List.of(intactPartitions)))
+                .map(store ->
+                        new LogStatus.Store(store, !silentStores.contains(store), 0, 0, 0, List.of(intactPartitions)))
                 .toList();
         return new LogStatus(
                 0,

@@ -74,6 +74,7 @@ class ClusterVersionsTest {
                 0,
                 List.of(),
                 Degradation.NONE,
-                Optional.of(new VersionStatus(release, "lib", preparedVersion, activeVersion)));
+                Optional.of(new VersionStatus(release, "lib", preparedVersion, activeVersion)),
+                Optional.empty());
     }
 }

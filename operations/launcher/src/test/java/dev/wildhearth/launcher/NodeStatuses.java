@@ -2,6 +2,7 @@ package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Role;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,27 @@ final class NodeStatuses {
                                 .mapToObj(index -> new NodeId(nodeId.role(), index))
                                 .toList(),
                 Degradation.NONE,
+                Optional.empty(),
                 Optional.empty());
+    }
+
+    /** The store is recovering, because it serves only {@code readablePartitions}. */
+    static NodeStatus createStoreStatus(NodeId nodeId, List<Integer> readablePartitions) {
+        return new NodeStatus(
+                nodeId,
+                OptionalLong.empty(),
+                NodeStatus.State.RECOVERING,
+                false,
+                List.of(),
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                0,
+                List.of(),
+                Degradation.NONE,
+                Optional.empty(),
+                Optional.of(new Reachability(List.of(), 0, List.of(), readablePartitions)));
     }
 
     static NodeStatus createGatewayStatus(int index, Degradation degradation) {
@@ -54,6 +75,7 @@ final class NodeStatuses {
                 0,
                 List.of(),
                 degradation,
+                Optional.empty(),
                 Optional.empty());
     }
 }

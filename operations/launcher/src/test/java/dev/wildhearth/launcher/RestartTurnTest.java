@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +27,8 @@ class RestartTurnTest {
             .toList();
 
     private final Map<NodeId, NodeStatus.State> statesById = new HashMap<>();
+
+    private List<String> obstacles = List.of();
 
     @TempDir
     private Path root;
@@ -52,6 +56,33 @@ class RestartTurnTest {
     }
 
     @Test
+    void waitsWithoutClaimWhileServingPeersNeedTheNode() {
+        obstacles = List.of("missing_links=[lock-0/lock-1]");
+
+        try (RestartTurn turn = createTurn(NODE_IDS.getLast(), () -> {})) {
+            assertThat(List.of(turn.tryAcquire(), turn.tryAcquire())).containsOnly(false);
+            assertThat(ProcessLock.isHeld(root.resolve("lock-2"))).isFalse();
+            obstacles = List.of();
+            assertThat(List.of(turn.tryAcquire(), turn.tryAcquire())).containsExactly(false, true);
+        }
+    }
+
+    /** Each read of the peers takes longer than the timeout. */
+    @Test
+    void timesOutOnlyOnceNoFurtherPeerHasItsTurn() {
+        var readCount = new AtomicInteger();
+        Supplier<List<NodeStatus>> peers = () -> List.of(NodeStatuses.createStatus(
+                new NodeId(Role.WORKER, Math.min(readCount.incrementAndGet(), 30)),
+                NodeStatus.State.RECOVERING,
+                "0.1.0",
+                true));
+
+        try (var turn = new RestartTurn(NodeId.parse("worker-0"), root.resolve("worker-0"), peers, List::of)) {
+            assertThatThrownBy(() -> turn.waitForTurn(Duration.ZERO)).hasMessageContaining("worker-30 is restarting");
+        }
+    }
+
+    @Test
     void waitsForRetiringStoreThatIsDown() {
         assertThat(selectPeersWithRetiringNodeDown(Role.CHUNKSTORE)).hasSize(1);
         assertThat(selectPeersWithRetiringNodeDown(Role.WORKER)).isEmpty();
@@ -66,20 +97,24 @@ class RestartTurnTest {
     }
 
     private RestartTurn createTurn(NodeId nodeId, Runnable afterEachRead) {
-        return new RestartTurn(nodeId, root.resolve(nodeId.toString()), () -> {
-            var statuses = new ArrayList<NodeStatus>();
-            for (NodeId peer : NODE_IDS) {
-                if (!peer.equals(nodeId)) {
-                    statuses.add(NodeStatuses.createStatus(
-                            peer,
-                            statesById.getOrDefault(peer, NodeStatus.State.SERVING),
-                            "0.1.0",
-                            ProcessLock.isHeld(root.resolve(peer.toString()))));
-                    afterEachRead.run();
-                }
-            }
-            return statuses;
-        });
+        return new RestartTurn(
+                nodeId,
+                root.resolve(nodeId.toString()),
+                () -> {
+                    var statuses = new ArrayList<NodeStatus>();
+                    for (NodeId peer : NODE_IDS) {
+                        if (!peer.equals(nodeId)) {
+                            statuses.add(NodeStatuses.createStatus(
+                                    peer,
+                                    statesById.getOrDefault(peer, NodeStatus.State.SERVING),
+                                    "0.1.0",
+                                    ProcessLock.isHeld(root.resolve(peer.toString()))));
+                            afterEachRead.run();
+                        }
+                    }
+                    return statuses;
+                },
+                () -> obstacles);
     }
 
     private final class InterleavedCommands {

@@ -39,6 +39,16 @@ class StopTurnTest {
     }
 
     @Test
+    void refusesWhileOtherHostsDoNotAnswerAndOwnReplicasServe() {
+        stoppedNodes.addAll(config.getHost("local-0").getNodeIds());
+        stoppedNodes.addAll(config.getHost("local-2").getNodeIds());
+
+        try (StopTurn turn = createTurn("local-1", () -> {})) {
+            assertThatThrownBy(turn::tryAcquire).hasMessageContainingAll("--force", "lock-0 is unreachable");
+        }
+    }
+
+    @Test
     void claimsBeforeReadingStatuses() {
         try (StopTurn secondTurn = createTurn("local-1", () -> {});
                 StopTurn firstTurn = createTurn(

@@ -36,6 +36,10 @@ public interface Server {
         return List.of();
     }
 
+    default Reachability getReachability() {
+        return Reachability.NONE;
+    }
+
     /** Returns how this gateway has reduced its service under overload. */
     default Degradation getDegradation() {
         return Degradation.NONE;

@@ -35,19 +35,21 @@ import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A chunk store: it applies the commit log's records to its partitions, and serves them to workers, gateways, peers and
  * administrators. The commit log is its write-ahead log, so it may stop at any time without flushing.
  */
 public final class ChunkStoreServer implements Server {
-    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration REPORT_INTERVAL = CopyReadiness.CHECK_PERIOD;
     private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(10);
     private static final Duration FINAL_FLUSH_TIMEOUT = Duration.ofSeconds(3);
 
@@ -63,6 +65,7 @@ public final class ChunkStoreServer implements Server {
     private final PartitionManager manager;
     private final ComparisonService comparisons;
     private final Scrubber scrubber;
+    private final CopyReadiness readiness;
 
     private boolean isStopping;
 
@@ -119,6 +122,7 @@ public final class ChunkStoreServer implements Server {
         SequentialSession.listen(node, PeerProtocol.PROTOCOL, new PeerService(context, snapshots)::handleRequest);
         node.loop()
                 .scheduleRepeating(REMOVAL_CHECK_INTERVAL, new PartitionRemover(context, peerClient)::checkPartitions);
+        readiness = new CopyReadiness(context, follower::getLogPosition);
         node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
         node.loop().execute(this::reportStatus);
         new DatabaseMetrics(context).startSampling();
@@ -131,12 +135,20 @@ public final class ChunkStoreServer implements Server {
         if (isStopping) {
             return State.STOPPING;
         }
-        return context.isAssignmentKnown() && context.countUnservedPartitions() == 0 ? State.SERVING : State.RECOVERING;
+        return context.isAssignmentKnown() && context.countUnservedPartitions() == 0 && !readiness.hasCopyWithoutVote()
+                ? State.SERVING
+                : State.RECOVERING;
+    }
+
+    @Override
+    public Reachability getReachability() {
+        return readiness.getReachability();
     }
 
     @Override
     public List<String> getProblems() {
-        return context.storage().getProblems();
+        return Stream.concat(context.storage().getProblems().stream(), readiness.listProblems().stream())
+                .toList();
     }
 
     @Override
@@ -165,6 +177,7 @@ public final class ChunkStoreServer implements Server {
     private void reportStatus() {
         List<Partition> partitions = context.partitions().getAll();
         partitions.forEach(follower::reportFlush);
+        readiness.checkLog();
 
         setGauge(
                 "store_unverified_partitions",

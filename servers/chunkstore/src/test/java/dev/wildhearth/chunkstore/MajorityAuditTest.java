@@ -19,6 +19,7 @@ import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.cluster.store.UnconfirmedRecordsException;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -200,10 +201,16 @@ class MajorityAuditTest {
         cluster.stores.get(2).node.crash();
         writeWrongBlock(source, WrongBlock.ALTERED_DELTA);
         cluster.simulation.getNetwork().blockLink(source.node.getId(), newCopy.node.getId());
+        writeWrongBlock(newCopy, WrongBlock.ALTERED_DELTA);
+        newCopy.node.crash();
         newCopy.rows.writeChanges(List.of(
                 CopyStatus.INITIAL.createForCopyFrom(source.node.getId()).toChange(PARTITION)));
-        writeWrongBlock(newCopy, WrongBlock.ALTERED_DELTA);
+        newCopy.restartOn(newCopy.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
 
+        assertThat(newCopy.node.getMetrics().getValue("store_unserved_partitions"))
+                .isZero();
+        assertThat(newCopy.server.getState()).isEqualTo(Server.State.RECOVERING);
         assertThatThrownBy(() ->
                         cluster.awaitResult(cluster.admin.readAuditPage(PARTITION, AuditQuery.ofPositions(0, 10))))
                 .hasMessageContaining("has not passed a comparison");

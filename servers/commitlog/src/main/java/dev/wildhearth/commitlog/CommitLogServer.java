@@ -9,6 +9,7 @@ import dev.wildhearth.consensus.decision.DecisionMonitor;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -93,6 +94,11 @@ public final class CommitLogServer implements Server {
     @Override
     public State getState() {
         return replica.getState();
+    }
+
+    @Override
+    public Reachability getReachability() {
+        return replica.getReachability();
     }
 
     @Override

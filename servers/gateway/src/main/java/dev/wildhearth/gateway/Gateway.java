@@ -3,6 +3,7 @@ package dev.wildhearth.gateway;
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.gateway.admission.AdmissionLimit;
 import dev.wildhearth.gateway.admission.HandshakeLimit;
@@ -25,6 +26,7 @@ import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -175,6 +177,15 @@ public final class Gateway implements Server {
     @Override
     public int getPlayerCount() {
         return sessions.size() - services.logins().getWaitingCount();
+    }
+
+    @Override
+    public Reachability getReachability() {
+        StoreReachability stores = services.views().computeReachability();
+        return Reachability.ofConnections(
+                stores.unreachablePartitionCount(),
+                stores.connectedStores(),
+                services.router().listConnectedWorkers());
     }
 
     @Override

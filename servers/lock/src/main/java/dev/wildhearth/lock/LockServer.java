@@ -11,6 +11,7 @@ import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.consensus.decision.DecisionMonitor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -88,6 +89,11 @@ public final class LockServer implements Server {
     @Override
     public State getState() {
         return context.replica().getState();
+    }
+
+    @Override
+    public Reachability getReachability() {
+        return context.replica().getReachability();
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.wildhearth.gateway.Gateway;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +50,11 @@ final class ListeningGateway implements Server {
     @Override
     public Degradation getDegradation() {
         return gateway.getDegradation();
+    }
+
+    @Override
+    public Reachability getReachability() {
+        return gateway.getReachability();
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.MessagePublisher;
@@ -138,6 +139,12 @@ public final class Worker implements Server {
             return State.STOPPING;
         }
         return worker.lockSession().isValid() && isWarm ? State.SERVING : State.RECOVERING;
+    }
+
+    @Override
+    public Reachability getReachability() {
+        StoreReachability stores = worker.resourceReader().getReachability();
+        return Reachability.ofConnections(stores.unreachablePartitionCount(), stores.connectedStores(), List.of());
     }
 
     @Override

@@ -25,7 +25,9 @@ final class DownCommand implements Runnable {
     @Mixin
     private final NodeSelection selection = new NodeSelection();
 
-    @Option(names = "--force", description = "Stops replicas even if that leaves the other nodes without a majority.")
+    @Option(
+            names = "--force",
+            description = "Stops replicas and stores even if that may leave a group or a partition without a majority.")
     private boolean isForced;
 
     @Override

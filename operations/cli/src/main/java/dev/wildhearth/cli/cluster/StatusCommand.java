@@ -71,9 +71,11 @@ final class StatusCommand implements Runnable {
                 .forEach(status ->
                         status.problems().forEach(problem -> output.printf("Problem: %s: %s%n", status.id(), problem)));
         List<String> savingFailures = health.listSavingFailures();
-        if (savingFailures.isEmpty()) {
+        List<String> savingUnknowns = health.listSavingUnknowns();
+        if (savingFailures.isEmpty() && savingUnknowns.isEmpty()) {
             output.println("Edits: being saved");
         }
+        savingUnknowns.forEach(reason -> output.println("Edits: unknown: " + reason));
         savingFailures.forEach(reason -> output.println("Edits are not being saved: " + reason));
         String overload = Overload.summarizeStatuses(health.statuses()).describeOverload();
         if (!overload.isEmpty()) {
@@ -103,7 +105,8 @@ final class StatusCommand implements Runnable {
 
     private static PluginStatus fetchPlugins(Cluster cluster, ClusterHealth health) {
         List<NodeStatus> statuses = health.statuses();
-        if (new ClusterVersions(statuses).isOwnReleaseRefused()
+        if (!cluster.hasAdminCredential()
+                || new ClusterVersions(statuses).isOwnReleaseRefused()
                 || statuses.stream()
                         .noneMatch(status -> status.id().role() == Role.WORKER
                                 && status.version().isPresent())) {
@@ -182,8 +185,11 @@ final class StatusCommand implements Runnable {
                 .ifPresentOrElse(
                         version -> document.put("cluster_version", version), () -> document.putNull("cluster_version"));
         addPlugins(document.putObject("plugins"), plugins);
-        document.put("saving_edits", health.listSavingFailures().isEmpty());
-        health.listSavingFailures().forEach(document.putArray("saving_failures")::add);
+        List<String> savingFailures = health.listSavingFailures();
+        List<String> savingUnknowns = health.listSavingUnknowns();
+        document.put("saving_edits", savingUnknowns.isEmpty() ? Boolean.valueOf(savingFailures.isEmpty()) : null);
+        savingFailures.forEach(document.putArray("saving_failures")::add);
+        savingUnknowns.forEach(document.putArray("saving_unknowns")::add);
         listWarnings(health).forEach(document.putArray("warnings")::add);
         addOverload(document.putObject("overload"), Overload.summarizeStatuses(health.statuses()));
         health.logStatus()

@@ -105,10 +105,15 @@ final class StoreLinks<Q, R, S> {
         return new StoreReachability(
                 reachableCount,
                 linksByPartition.size() - reachableCount,
-                links.entrySet().stream()
-                        .filter(entry -> entry.getValue().state == null)
-                        .map(Map.Entry::getKey)
-                        .toList());
+                listStores(link -> link.state != null),
+                listStores(link -> link.state == null));
+    }
+
+    private List<NodeId> listStores(Predicate<Link> filter) {
+        return links.entrySet().stream()
+                .filter(entry -> filter.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     void forEachStore(Consumer<S> action) {

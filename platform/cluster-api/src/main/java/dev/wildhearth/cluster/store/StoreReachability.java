@@ -4,11 +4,14 @@ import dev.wildhearth.runtime.NodeId;
 import java.util.List;
 import java.util.Optional;
 
-/** How many partitions a client of the chunk stores can read, and the stores to which it has no connection. */
+/** How many partitions a client of the chunk stores can read, and the stores with and without a connection. */
 public record StoreReachability(
-        int reachablePartitionCount, int unreachablePartitionCount, List<NodeId> disconnectedStores) {
+        int reachablePartitionCount,
+        int unreachablePartitionCount,
+        List<NodeId> connectedStores,
+        List<NodeId> disconnectedStores) {
     /** For a source that needs no network. */
-    public static final StoreReachability COMPLETE = new StoreReachability(1, 0, List.of());
+    public static final StoreReachability COMPLETE = new StoreReachability(1, 0, List.of(), List.of());
 
     public boolean isComplete() {
         return unreachablePartitionCount == 0;

@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -89,6 +90,11 @@ public final class IdentifiedReplica implements Replica {
     @Override
     public State getState() {
         return delegate == null ? State.RECOVERING : delegate.getState();
+    }
+
+    @Override
+    public Reachability getReachability() {
+        return delegate == null ? Reachability.NONE : delegate.getReachability();
     }
 
     @Override

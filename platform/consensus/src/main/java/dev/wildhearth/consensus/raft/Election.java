@@ -22,6 +22,9 @@ final class Election {
     /** Each failed candidacy doubles the random delay, so that it outgrows a slow disk or network. */
     private static final int MAX_BACKOFF_EXPONENT = 6;
 
+    /** The election timeouts that a leader whose entries reached no quorum leaves to the other replicas. */
+    private static final int DEFERRAL_TIMEOUT_COUNT = 4;
+
     private final RaftContext raft;
     private final RaftCore core;
     private final NodeId nodeId;
@@ -41,6 +44,9 @@ final class Election {
     private int followedTerm;
 
     private boolean isAwaitingDisk;
+
+    /** Campaigns start late until an entry after this index has committed. */
+    private long deferralIndex = -1;
 
     Election(RaftContext raft, Runnable onElected) {
         this.raft = raft;
@@ -64,7 +70,10 @@ final class Election {
         if (isFirstRound) {
             core.becomeFollower(core.getTerm(), Optional.empty());
         }
-        if (raft.node().slowNodes().contains(nodeId)) {
+        if (isDeferring()) {
+            schedulePreVote(
+                    DEFERRAL_TIMEOUT_COUNT * raft.settings().electionTimeout().toNanos());
+        } else if (raft.node().slowNodes().contains(nodeId)) {
             schedulePreVote(raft.settings().electionTimeout().toNanos());
         } else if (isFirstRound) {
             schedulePreVote(raft.getTickPeriod().toNanos());
@@ -98,6 +107,11 @@ final class Election {
         }
     }
 
+    /** A leader whose entries reached no quorum has the longest log, and would otherwise win each election. */
+    void deferCampaigns() {
+        deferralIndex = core.getCommitIndex();
+    }
+
     void disableCampaigning() {
         isCampaigningDisabled = true;
     }
@@ -110,7 +124,7 @@ final class Election {
         }
         if (!request.lastEntry().isAtLeast(core.getLastPosition())) {
             // The candidate may have refused this replica's first round, before it noticed the loss of the leader.
-            if (core.getTerm() == followedTerm) {
+            if (core.getTerm() == followedTerm && !isDeferring()) {
                 requestPreVotesWhenDurable();
             }
             return false;
@@ -179,6 +193,10 @@ final class Election {
             broadcastRequest(new RaftRequest(core.getTerm(), new RaftRequest.PreVote(core.getLastPosition())));
             countPreVote(nodeId, raft.getLocalStatus());
         }
+    }
+
+    private boolean isDeferring() {
+        return core.getCommitIndex() <= deferralIndex;
     }
 
     private boolean canCampaign() {

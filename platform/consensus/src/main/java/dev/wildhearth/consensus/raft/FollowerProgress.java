@@ -35,6 +35,10 @@ final class FollowerProgress implements RaftCore.RequestSender {
     private final int term;
     private final Deque<SentRequest> inFlightRequests = new ArrayDeque<>();
     private final LagTracker lag = new LagTracker();
+    private final LinkMonitor link = new LinkMonitor();
+
+    /** Starts when the follower answers as a rejoined replica, so that a past outage does not count. */
+    private LagTracker reportedLag = new LagTracker();
 
     private VoterStatus status = VoterStatus.RECOVERING;
     /** The follower has durably stored the leader's log up to here. Falls to 0 when it rejects a request. */
@@ -114,14 +118,32 @@ final class FollowerProgress implements RaftCore.RequestSender {
         return isCatchingUp && silentTickCount <= RESTORE_TIMEOUT_TICKS;
     }
 
+    boolean hasFailedLink() {
+        return link.hasFailed();
+    }
+
     void handleTick() {
         silentTickCount++;
         lag.handleTick(matchIndex, core.getCommitIndex());
+        link.handleTick(core.getLastIndex());
+        if (isResponsive() && status == VoterStatus.ACTIVE) {
+            reportedLag.handleTick(matchIndex, core.getCommitIndex());
+        } else {
+            reportedLag = new LagTracker();
+        }
     }
 
+    void handleOrderedClose() {
+        link.recordClose();
+    }
+
+    /** A follower cannot see which entries it lacks, so its heartbeat has its lag if that exceeds the group's stall. */
     void sendHeartbeat(RaftRequest.Heartbeat heartbeat) {
-        lastHeartbeat = heartbeat;
-        sendRequest(heartbeat);
+        long lagMillis = raft.getTickPeriod().toMillis() * reportedLag.getLagTicks();
+        lastHeartbeat = lagMillis > heartbeat.commitStallMillis()
+                ? new RaftRequest.Heartbeat(heartbeat.round(), heartbeat.termFirstIndex(), lagMillis)
+                : heartbeat;
+        sendRequest(lastHeartbeat);
     }
 
     /** Is called on each tick. Repeats its heartbeat on the bypass if the previous one waits behind other requests. */
@@ -142,6 +164,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
                 && response.status() == status) {
             silentTickCount = 0;
             acknowledgedRound = ack.round();
+            link.recordResponse(ack);
         }
     }
 
@@ -160,6 +183,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
     void handleResponse(RaftResponse response) {
         status = response.status();
         silentTickCount = 0;
+        link.recordResponse(response.body());
         switch (response.body()) {
             case RaftResponse.HeartbeatAck ack -> handleHeartbeatAck(ack);
             case RaftResponse.AppendAccepted accepted -> handleAcceptance(accepted);

@@ -47,6 +47,14 @@ final class FollowerSet {
         return findVoters(FollowerProgress::isHealthy).size() >= voters.size() / 2;
     }
 
+    /** Returns whether links that pass heartbeats but no entries leave the leader without a majority that answers. */
+    boolean hasLostMajorityToFailedLinks() {
+        return !findVoters(FollowerProgress::hasFailedLink).isEmpty()
+                && findVoters(follower -> follower.isResponsive() && !follower.hasFailedLink())
+                                .size()
+                        < voters.size() / 2;
+    }
+
     boolean hasFollowerCatchingUp() {
         return followers.values().stream().anyMatch(FollowerProgress::isCatchingUp);
     }

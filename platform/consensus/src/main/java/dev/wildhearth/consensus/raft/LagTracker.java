@@ -7,14 +7,21 @@ package dev.wildhearth.consensus.raft;
 final class LagTracker {
     private long awaitedIndex;
     private int waitTickCount;
+    private int previousWaitTickCount;
 
     void handleTick(long durableIndex, long commitIndex) {
         if (durableIndex >= awaitedIndex) {
             awaitedIndex = commitIndex;
+            previousWaitTickCount = waitTickCount;
             waitTickCount = 0;
         } else {
             waitTickCount++;
         }
+    }
+
+    /** Returns the number of ticks by which the disk is behind the commit index. */
+    int getLagTicks() {
+        return Math.max(waitTickCount, previousWaitTickCount);
     }
 
     /** Returns whether the disk lacks an entry that committed more than a health timeout ago. */

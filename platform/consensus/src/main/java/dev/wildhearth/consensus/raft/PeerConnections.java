@@ -9,10 +9,12 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * A replica's connections: two to each peer for its own requests, and two from each peer. One carries all requests in
@@ -28,6 +30,9 @@ final class PeerConnections {
 
         void onBypassResponse(NodeId peer, RaftResponse response);
 
+        /** The ordered connection to {@code peer} has closed, or could not be opened. */
+        void onOrderedClose(NodeId peer);
+
         /** A connection from {@code peer} closed, which suggests that its process has ended. */
         void onDisconnect(NodeId peer);
     }
@@ -40,12 +45,15 @@ final class PeerConnections {
     private final ConnectionSet ordered;
     private final ConnectionSet bypass;
 
+    /** One element for each accepted connection that is open. */
+    private final List<NodeId> acceptedPeers = new ArrayList<>();
+
     PeerConnections(NodeContext context, Listener listener) {
         this.network = context.network();
         this.protocol = createProtocol(context.nodeId().role());
         this.listener = listener;
-        ordered = new ConnectionSet(listener::onResponse);
-        bypass = new ConnectionSet(listener::onBypassResponse);
+        ordered = new ConnectionSet(listener::onResponse, listener::onOrderedClose);
+        bypass = new ConnectionSet(listener::onBypassResponse, _ -> {});
     }
 
     static Protocol<RaftRequest, RaftResponse> createProtocol(Role role) {
@@ -53,7 +61,17 @@ final class PeerConnections {
     }
 
     void acceptConnections() {
-        network.listen(protocol, connection -> new ConnectionHandler<>() {
+        network.listen(protocol, this::acceptConnection);
+    }
+
+    /** Returns the peers that have an open connection to this replica. The transport closes one whose link has failed. */
+    List<NodeId> listConnectedPeers() {
+        return acceptedPeers.stream().distinct().toList();
+    }
+
+    private ConnectionHandler<RaftRequest> acceptConnection(Connection<RaftResponse> connection) {
+        acceptedPeers.add(connection.getPeer());
+        return new ConnectionHandler<>() {
             private boolean hasCarriedRequest;
 
             @Override
@@ -64,11 +82,12 @@ final class PeerConnections {
 
             @Override
             public void onClose() {
+                acceptedPeers.remove(connection.getPeer());
                 if (hasCarriedRequest) {
                     listener.onDisconnect(connection.getPeer());
                 }
             }
-        });
+        };
     }
 
     /** Opens the missing connections to {@code peers}, and closes those to other nodes. */
@@ -90,10 +109,12 @@ final class PeerConnections {
     /** One outgoing connection to each peer. */
     private final class ConnectionSet {
         private final BiConsumer<NodeId, RaftResponse> onResponse;
+        private final Consumer<NodeId> onClose;
         private final Map<NodeId, Connection<RaftRequest>> connections = new TreeMap<>();
 
-        ConnectionSet(BiConsumer<NodeId, RaftResponse> onResponse) {
+        ConnectionSet(BiConsumer<NodeId, RaftResponse> onResponse, Consumer<NodeId> onClose) {
             this.onResponse = onResponse;
+            this.onClose = onClose;
         }
 
         void updateConnections(List<NodeId> peers) {
@@ -122,6 +143,7 @@ final class PeerConnections {
                 @Override
                 public void onClose() {
                     connections.remove(peer);
+                    onClose.accept(peer);
                 }
             });
         }

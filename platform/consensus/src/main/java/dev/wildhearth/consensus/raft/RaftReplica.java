@@ -14,6 +14,7 @@ import dev.wildhearth.consensus.storage.Snapshot;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -173,6 +174,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public Reachability getReachability() {
+        return Reachability.ofConnections(0, raft.peers().listConnectedPeers(), listener.listConnectedClients());
+    }
+
+    @Override
     public List<String> getProblems() {
         return retirement.isRetired() ? List.of() : health.listProblems();
     }
@@ -235,7 +241,11 @@ public final class RaftReplica implements Replica {
                 listener.hasUsableWorker(),
                 context.topology());
         raft.peers().updateConnections(isParticipating() ? retirement.listPeers() : List.of());
-        if (leader != null) {
+        if (leader != null && isCutOffByFailedLinks(leader)) {
+            election.deferCampaigns();
+            raft.peers().updateConnections(List.of());
+            becomeFollower(core.getTerm(), "no quorum receives entries");
+        } else if (leader != null) {
             leader.handleTick(clientRank);
         } else if (isParticipating()) {
             election.handleTick();
@@ -243,6 +253,10 @@ public final class RaftReplica implements Replica {
         }
         health.handleTick();
         gauges.updateValues(isLeadershipAnnounced);
+    }
+
+    private boolean isCutOffByFailedLinks(Leader currentLeader) {
+        return !health.isCommitting() && currentLeader.getFollowers().hasLostMajorityToFailedLinks();
     }
 
     private boolean isParticipating() {
@@ -408,6 +422,13 @@ public final class RaftReplica implements Replica {
         public void onBypassResponse(NodeId peer, RaftResponse response) {
             if (leader != null && response.term() == core.getTerm()) {
                 leader.handleBypassResponse(peer, response);
+            }
+        }
+
+        @Override
+        public void onOrderedClose(NodeId peer) {
+            if (leader != null) {
+                leader.getFollowers().findFollower(peer).ifPresent(FollowerProgress::handleOrderedClose);
             }
         }
 

@@ -25,7 +25,8 @@ record RaftRequest(int term, Body body) {
      * Is answered without waiting for the disk. Rounds increase within a term.
      *
      * @param termFirstIndex the index after the log with which the leader was elected
-     * @param commitStallMillis how long the leader has had uncommitted entries without committing one
+     * @param commitStallMillis how long the leader has had uncommitted entries without committing one, or
+     *     by how long the receiver is behind the commit index, whichever is longer
      */
     @Tag(4)
     record Heartbeat(long round, long termFirstIndex, long commitStallMillis) implements Body {}

@@ -68,11 +68,15 @@ final class ReplicaHealth {
                     }
                 });
         if (raft.rejoin().hasRejoined() && !isCommitting()) {
-            problems.add("the group is not committing: group=%s stall_millis=%d leader=%s"
-                    .formatted(
-                            raft.node().nodeId().role(),
-                            getCommitStallMillis(),
-                            raft.core().getLeader().map(Object::toString).orElse("none")));
+            problems.add(
+                    "the group is not committing, or its entries do not reach this replica: group=%s stall_millis=%d leader=%s"
+                            .formatted(
+                                    raft.node().nodeId().role(),
+                                    getCommitStallMillis(),
+                                    raft.core()
+                                            .getLeader()
+                                            .map(Object::toString)
+                                            .orElse("none")));
         }
         return problems;
     }

@@ -3,6 +3,7 @@ package dev.wildhearth.runtime.operations;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.wildhearth.runtime.Degradation;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Reachability;
 import dev.wildhearth.runtime.Server;
 import java.time.Instant;
 import java.util.List;
@@ -32,7 +33,10 @@ public record StatusReport(
         long unverifiedCopyCount,
         List<NodeId> voters,
         Degradation degradation,
+        Reachability reachability,
         boolean removed) {
+    public static final String SLOW_WARNING_PREFIX = "is slow, so work avoids it: ";
+
     boolean isReady() {
         return state == Server.State.SERVING && problems.isEmpty() && !removed;
     }
@@ -50,7 +54,8 @@ public record StatusReport(
 "version": %s, "min_cluster_version": %s, "max_cluster_version": %s, "library_directory": %s, \
 "prepared_cluster_version": %s, "cluster_version": %s, \
 "certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s, "voters": %s, \
-"degradation": "%s", "bottleneck": "%s"}""".formatted(
+"degradation": "%s", "bottleneck": "%s", "connected_ids": %s, "unreachable_partition_count": %s, \
+"store_indexes_by_partition": %s, "readable_partitions": %s}""".formatted(
                 id,
                 id.role(),
                 ProcessHandle.current().pid(),
@@ -67,15 +72,25 @@ public record StatusReport(
                 certificateExpiration,
                 restarting,
                 unverifiedCopyCount,
-                voters.stream().map(voter -> quoteText(voter.toString())).toList(),
+                quoteIds(voters),
                 degradation.step(),
-                degradation.bottleneck());
+                degradation.bottleneck(),
+                quoteIds(reachability.connectedNodes()),
+                reachability.unreachablePartitionCount(),
+                reachability.servingStores().stream()
+                        .map(stores -> stores.stream().map(NodeId::index).toList())
+                        .toList(),
+                reachability.readablePartitions());
     }
 
     private String getStateName() {
         return state == Server.State.SERVING && !problems.isEmpty()
                 ? "failing"
                 : state.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static List<String> quoteIds(List<NodeId> nodeIds) {
+        return nodeIds.stream().map(nodeId -> quoteText(nodeId.toString())).toList();
     }
 
     private static String quoteText(String text) {

@@ -26,6 +26,7 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                 .set(1);
         publishMetrics();
         loop.scheduleRepeating(METRICS_PERIOD, this::publishMetrics);
+        loop.scheduleRepeating(METRICS_PERIOD, new ReachabilityGauges(context, server)::updateValues);
     }
 
     /** Accesses a file on the calling thread, and then asks the server on {@code loop}, its event loop. */
@@ -44,6 +45,7 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                         server.countUnverifiedCopies(),
                         server.getMembers(),
                         server.getDegradation(),
+                        server.getReachability(),
                         isRemoved()),
                 loop::execute);
     }
@@ -64,7 +66,7 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
         warnings.addAll(server.checkWarnings());
         context.slowNodes()
                 .findVerdict(context.nodeId())
-                .ifPresent(verdict -> warnings.add("is slow, so work avoids it: " + verdict.formatEvidence()));
+                .ifPresent(verdict -> warnings.add(StatusReport.SLOW_WARNING_PREFIX + verdict.formatEvidence()));
         return warnings;
     }
 

@@ -112,6 +112,13 @@ public final class RequestRouter {
         return isolation.isIsolated();
     }
 
+    public List<NodeId> listConnectedWorkers() {
+        return links.entrySet().stream()
+                .filter(entry -> entry.getValue().isConnected())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Describes an outage in which requests wait and none is saved. */
     public Optional<String> findProblem() {
         return outage.findProblem(requestsByKey.size());

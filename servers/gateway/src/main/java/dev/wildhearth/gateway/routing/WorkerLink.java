@@ -61,6 +61,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     /** Whether the current connection has delivered a message. A suspension lasts until it has. */
     private boolean hasAnswered;
 
+    /** Unlike {@link #hasAnswered}, it also counts a worker that reports a stall. */
+    private boolean isConnected;
+
     WorkerLink(RequestRouter router, NodeId workerId) {
         this.router = router;
         this.workerId = workerId;
@@ -68,6 +71,10 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     boolean isLive() {
         return isLive;
+    }
+
+    boolean isConnected() {
+        return isConnected;
     }
 
     /** Returns whether this gateway has recently had requests for the worker. */
@@ -181,7 +188,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         boolean isStalled = (unansweredCount > 0 || hasSentSinceCheck) && !hasCompletedSinceCheck;
         stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
         boolean awaitsFirstAnswer = suspendedCheckCount > 0 && !hasAnswered;
-        if (awaitsFirstAnswer || (stalledCheckCount >= PING_DELAY_CHECKS && connection != null)) {
+        if (awaitsFirstAnswer
+                || (connection == null && !isReconnectDelayed)
+                || (stalledCheckCount >= PING_DELAY_CHECKS && connection != null)) {
             sendPing();
         }
         suspendedCheckCount = Math.max(awaitsFirstAnswer ? 1 : 0, suspendedCheckCount - 1);
@@ -198,6 +207,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
         batch.clear();
         hasAnswered = false;
+        isConnected = false;
         readyCheckCount = 0;
         unansweredCount = 0;
         timedReplyCount = 0;
@@ -214,6 +224,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     public void onMessage(EditProtocol.Replies message) {
         router.getIsolationDetector().recordWorkerMessage(workerId);
         silentCheckCount = 0;
+        isConnected = true;
         if (message.replies().size() == 1 && message.replies().getFirst() instanceof PlayerReply.Content content) {
             router.getContent().replaceContent(content.toGameContent());
             return;

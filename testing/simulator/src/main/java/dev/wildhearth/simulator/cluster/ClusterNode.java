@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,11 @@ public final class ClusterNode {
 
     public boolean isServing() {
         return server != null && !machine.isPaused() && server.getState() == Server.State.SERVING;
+    }
+
+    /** Returns the running process's server, unless it is paused. */
+    public Optional<Server> findServer() {
+        return machine.isPaused() ? Optional.empty() : Optional.ofNullable(server);
     }
 
     public List<String> getProblems() {

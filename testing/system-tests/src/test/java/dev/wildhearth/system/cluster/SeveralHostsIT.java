@@ -165,6 +165,12 @@ public class Plugin implements GamePlugin, Rule<String, ActionTransaction> {
     }
 
     @Test
+    void reportsStatusWithoutAdministratorsCredential() {
+        assertThat(runCommand(firstHost.root(), "cluster status").assertSuccess())
+                .contains("Edits: being saved", "World: replication is unknown");
+    }
+
+    @Test
     void refusesToBreakMajorityUnlessForced() {
         Path secondHost = root.resolve("hosts/local-1");
         runCommand(root.resolve("hosts/local-2"), "cluster down --id lock-2").assertSuccess();
