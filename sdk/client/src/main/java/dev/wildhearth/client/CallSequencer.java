@@ -6,7 +6,10 @@ import java.util.concurrent.RejectedExecutionException;
 
 /** Runs a client's thread-safe calls on its scheduler, so that the calls of each thread take effect in their order. */
 final class CallSequencer {
-    private record DeferredCall(Thread caller, Runnable body) {}
+    private record DeferredCall(Object caller, Runnable body) {}
+
+    /** Distinguishes callers without access to their threads, which only the scheduler controls. */
+    private static final ThreadLocal<Object> CALLER = ThreadLocal.withInitial(Object::new);
 
     private final Scheduler scheduler;
     private final Queue<DeferredCall> deferredCalls = new ConcurrentLinkedQueue<>();
@@ -21,7 +24,7 @@ final class CallSequencer {
             body.run();
             return;
         }
-        var call = new DeferredCall(Thread.currentThread(), body);
+        var call = new DeferredCall(CALLER.get(), body);
         deferredCalls.add(call);
         executeTask(() -> runDeferredCall(call), () -> {
             if (deferredCalls.remove(call)) {
@@ -37,7 +40,7 @@ final class CallSequencer {
     void runOwnDeferredCalls() {
         if (!deferredCalls.isEmpty()) {
             deferredCalls.stream()
-                    .filter(call -> call.caller().equals(Thread.currentThread()))
+                    .filter(call -> call.caller().equals(CALLER.get()))
                     .toList()
                     .forEach(this::runDeferredCall);
         }
