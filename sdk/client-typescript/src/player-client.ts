@@ -138,8 +138,6 @@ export class PlayerClient {
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
   private isHandshaking = false;
-  /** Set after the loss of a waiting connection, whose gateway keeps its position for 10 minutes. */
-  private keepsGateway = false;
   /** Lowered after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
   private maxFrameBytes = DEFAULT_FRAME_BYTES;
   private connectionCount = 0;
@@ -290,11 +288,7 @@ export class PlayerClient {
     clearTimeout(this.reconnectTimer);
     this.silentTickCount = 0;
     this.isHandshaking = true;
-    const handler = this.createHandler(token);
-    this.connection = this.keepsGateway
-      ? this.gateways.connectToLast(handler)
-      : this.gateways.connectToNext(handler, address);
-    this.keepsGateway = false;
+    this.connection = this.gateways.connectToNext(this.createHandler(token), address);
     this.connectionCount++;
   }
 
@@ -399,8 +393,9 @@ export class PlayerClient {
     // The login's timeout handles a token that does not arrive.
     if (frame.isReady && this.queuePosition) this.repeatHello().catch(() => undefined);
     else if (frame.queuePosition && this.state === "connecting") {
-      this.queuePosition = frame.queuePosition;
       this.silentTickCount = 0;
+      if (this.gateways.acceptQueuePosition(frame.queuePosition)) this.queuePosition = frame.queuePosition;
+      else this.scheduleReconnect();
     }
   }
 
@@ -469,6 +464,7 @@ export class PlayerClient {
 
   private applyWelcome(welcome: Welcome): void {
     this.pacer = new RequestPacer(welcome);
+    this.gateways.recordLogin();
     this.queries.startConnection();
     this.passedIndex = -1;
     this.destinationIndex = -1;
@@ -507,7 +503,7 @@ export class PlayerClient {
   }
 
   private recoverFromLoss(): void {
-    this.keepsGateway ||= this.queuePosition !== undefined;
+    if (this.queuePosition !== undefined) this.gateways.keepGateway();
     this.scheduleReconnect();
   }
 

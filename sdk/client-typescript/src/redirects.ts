@@ -1,8 +1,11 @@
 import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { ClientFrameSchema, ServerFrameSchema, type HelloSchema } from "./generated/wildhearth/player_pb.js";
+import { QueuePositionTracker } from "./queue-position-tracker.js";
 import type { Connection, ConnectionHandler } from "./transport.js";
 
 export type ConnectToAddress = (address: string, handler: ConnectionHandler) => Connection;
+
+type ConnectToTarget = (handler: ConnectionHandler) => Connection;
 
 export interface StandbyOptions {
   createHello: () => MessageInitShape<typeof HelloSchema>;
@@ -49,7 +52,10 @@ export class GatewayList {
   /** `undefined` stands for one of the application's gateways. */
   private untriedAddresses: (string | undefined)[] = [];
   private lastAddress?: string;
-  private lastTarget?: (handler: ConnectionHandler) => Connection;
+  private lastTarget?: ConnectToTarget;
+  /** The gateway of the next attempt, if one holds a queue position for the client. */
+  private queueTarget?: ConnectToTarget;
+  private queuePositions = new QueuePositionTracker<ConnectToTarget>();
   private attemptIndex = Math.floor(Math.random() * 1000);
 
   constructor(
@@ -64,16 +70,27 @@ export class GatewayList {
     this.untriedAddresses = [];
   }
 
-  /** Connects to `address`, or else to the next gateway of the round. */
+  /** Connects to `address`, or else to the gateway of the client's queue position, or else to the next of the round. */
   connectToNext(handler: ConnectionHandler, address?: string): Connection {
-    const { connect, connectTo } = this;
-    const target = address ?? this.selectAddress();
-    if (connectTo && target) this.lastTarget = (handler) => connectTo(target, handler);
-    else {
-      const attemptIndex = this.attemptIndex++;
-      this.lastTarget = (handler) => connect(attemptIndex, handler);
-    }
+    const queueTarget = this.queueTarget ?? this.queuePositions.recordFailure();
+    this.queueTarget = undefined;
+    this.lastTarget = queueTarget && !address ? queueTarget : this.createTarget(address ?? this.selectAddress());
     return this.lastTarget(handler);
+  }
+
+  /** Records the current gateway's report. Returns false if the client should reconnect for a better position. */
+  acceptQueuePosition(position: number): boolean {
+    this.queueTarget = this.lastTarget && this.queuePositions.recordPosition(this.lastTarget, position);
+    return !this.queueTarget;
+  }
+
+  /** Makes the next attempt go to the current gateway. */
+  keepGateway(): void {
+    this.queueTarget = this.lastTarget;
+  }
+
+  recordLogin(): void {
+    this.queuePositions = new QueuePositionTracker();
   }
 
   /** Returns a random listed gateway other than `address`, if there is one. */
@@ -82,8 +99,11 @@ export class GatewayList {
     return others[Math.floor(Math.random() * others.length)];
   }
 
-  connectToLast(handler: ConnectionHandler): Connection {
-    return this.lastTarget?.(handler) ?? this.connectToNext(handler);
+  private createTarget(address?: string): ConnectToTarget {
+    const { connect, connectTo } = this;
+    if (connectTo && address) return (handler) => connectTo(address, handler);
+    const attemptIndex = this.attemptIndex++;
+    return (handler) => connect(attemptIndex, handler);
   }
 
   private selectAddress(): string | undefined {

@@ -183,6 +183,36 @@ void test("returns to the gateway of its queue after a lost connection", async (
   assert.deepEqual([(await acceptConnection()).address, client.queuePosition], ["a:1", undefined]);
 });
 
+for (const { ownPosition, staysAtOwnGateway } of [
+  { ownPosition: 30, staysAtOwnGateway: true },
+  { ownPosition: 500, staysAtOwnGateway: false },
+  { ownPosition: undefined, staysAtOwnGateway: false },
+])
+  void test(`takes its best queue position after an outage: ownPosition=${String(ownPosition)}`, async (context) => {
+    const { client, acceptConnection } = startClient(context);
+    let connection = await acceptConnection();
+    const waitForAttempt = () => {
+      context.mock.timers.tick(5000);
+      return acceptConnection();
+    };
+    connection.receive({ queuePosition: 30, gatewayAddresses: { addresses: WELCOME.gatewayAddresses } });
+    for (let failureCount = 0; failureCount < 2; failureCount++) {
+      connection.handler.onClose();
+      connection = await waitForAttempt();
+    }
+    const otherAddress = connection.address;
+
+    for (let attemptCount = 0; attemptCount < 3; attemptCount++) {
+      const queuePosition = connection.address === "a:1" ? ownPosition : 200;
+      if (queuePosition) connection.receive({ queuePosition });
+      else connection.handler.onClose();
+      if (!connection.isClosed) break;
+      connection = await waitForAttempt();
+    }
+
+    assert.deepEqual([connection.address, client.queuePosition], staysAtOwnGateway ? ["a:1", 30] : [otherAddress, 200]);
+  });
+
 void test("leaves a silent gateway early while an edit waits, once another gateway is reachable", async (context) => {
   const { client, acceptConnection } = startClient(context);
   const source = await acceptConnection();

@@ -121,6 +121,7 @@ final class GatewayConnector {
                 pacer = new RequestPacer(frame.getWelcome().getRequestLimit());
             }
             if (frame.hasWelcome()) {
+                queuePositions.recordLogin();
                 gateways.updateAddresses(frame.getWelcome().getGatewayAddressesList());
             }
             if (frame.hasGatewayAddresses()) {
@@ -136,6 +137,16 @@ final class GatewayConnector {
 
         private void handleQueueFrame(ServerFrame frame) {
             if (frame.getIsReady() ? queuePosition == 0 : frame.getQueuePosition() <= 0) {
+                return;
+            }
+            OptionalInt betterIndex = frame.getIsReady()
+                    ? OptionalInt.empty()
+                    : queuePositions.recordPosition(gatewayIndex, frame.getQueuePosition());
+            if (betterIndex.isPresent()) {
+                replaceAttempt(
+                        "another gateway has kept a better queue position: gatewayIndex=" + betterIndex.getAsInt(),
+                        drawJitterMillis(),
+                        betterIndex);
                 return;
             }
             queuePosition = frame.getIsReady() ? 0 : frame.getQueuePosition();
@@ -165,6 +176,7 @@ final class GatewayConnector {
     private final ClientSettings settings;
     private final Handler handler;
     private final GatewayList gateways;
+    private final QueuePositionTracker queuePositions = new QueuePositionTracker();
 
     private final long pingTimeoutNanos;
     private final long busyPingTimeoutNanos;
@@ -318,16 +330,18 @@ final class GatewayConnector {
 
     /** Like {@link #reconnect}, with {@code minDelayMillis} added to the delay. */
     void reconnectAfter(String reason, int minDelayMillis) {
-        replaceAttempt(reason, minDelayMillis + drawJitterMillis(), false);
+        replaceAttempt(reason, minDelayMillis + drawJitterMillis(), queuePositions.recordFailure());
     }
 
     void reconnectWithoutJitter(String reason) {
-        replaceAttempt(reason, MIN_RECONNECT_DELAY_MILLIS, false);
+        replaceAttempt(reason, MIN_RECONNECT_DELAY_MILLIS, queuePositions.recordFailure());
     }
 
     /** A waiting client returns to its gateway, which keeps its position for 10 minutes. */
     private void recoverFromLoss(String reason) {
-        replaceAttempt(reason, drawJitterMillis(), attempt != null && attempt.queuePosition > 0);
+        boolean isWaiting = attempt != null && attempt.queuePosition > 0;
+        replaceAttempt(
+                reason, drawJitterMillis(), isWaiting ? OptionalInt.of(gatewayIndex) : queuePositions.recordFailure());
     }
 
     private int drawJitterMillis() {
@@ -337,7 +351,7 @@ final class GatewayConnector {
                 : random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount);
     }
 
-    private void replaceAttempt(String reason, int delayMillis, boolean keepsGateway) {
+    private void replaceAttempt(String reason, int delayMillis, OptionalInt nextIndex) {
         if (attempt == null) {
             return;
         }
@@ -345,9 +359,7 @@ final class GatewayConnector {
                 (long) attempt.queuePosition * RECONNECT_DELAY_MILLIS_PER_POSITION, MAX_QUEUE_RECONNECT_DELAY_MILLIS);
         closeAttempt();
         handler.onClose(reason);
-        if (!keepsGateway) {
-            gatewayIndex = gateways.selectNext(gatewayIndex);
-        }
+        gatewayIndex = nextIndex.orElseGet(() -> gateways.selectNext(gatewayIndex));
         scheduler.schedule(Duration.ofMillis(delayMillis + queueDelayMillis), this::connect);
     }
 
