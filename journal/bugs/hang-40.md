@@ -10,6 +10,9 @@
 A batch also ends once its changed resources reach 16 MiB, because a store holds all of them in memory at once. By reading, that caused one store's
 `OutOfMemoryError`, which was not reproduced.
 
-**Cost.** Four small reads a second per worker. A partition that lags, or has no readable majority, skips everybody's steps.
+**Result.** On a host with a load average near 100, all five logins of the case succeeded in each of three runs. They took 0.6 to 6.6 s with a smallest window of
+eight deltas (two runs), and 0.6 to 3.5 s with two (one run). That misses the aim of a second; an idle host was not measured.
+
+**Cost.** Four small reads a second per worker. A partition that lags, or has no readable majority, holds back everybody's steps.
 
 **Test.** `StepLimitTest.stepsYieldToSlowStores` and `smallStepsInLargeChunksFormSeveralBatches` fail without the fix.

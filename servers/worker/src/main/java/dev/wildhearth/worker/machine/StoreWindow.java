@@ -17,7 +17,7 @@ final class StoreWindow {
     /** The limit ends after this many consecutive probes without a refused step, so a load with pauses keeps it. */
     private static final int SUFFICIENT_PROBE_COUNT = 30;
 
-    private static final int MIN_LIMIT = 8;
+    private static final int MIN_LIMIT = 2;
     private static final long NO_LIMIT = Integer.MAX_VALUE;
 
     /** A delta weighs 1, and 1 more for each this many bytes. */
@@ -103,7 +103,7 @@ final class StoreWindow {
         } else if (!hasRefusedStep) {
             limit = ++sufficientProbeCount < SUFFICIENT_PROBE_COUNT ? limit : NO_LIMIT;
         } else if (delayTicks < TARGET_TICKS) {
-            limit = Math.min(NO_LIMIT, limit + (delayTicks == 0 ? limit : limit / 4));
+            limit = Math.min(NO_LIMIT, limit + (delayTicks == 0 ? limit : Math.ceilDiv(limit, 4)));
         }
         sufficientProbeCount = hasRefusedStep ? 0 : sufficientProbeCount;
         probedWeight = 0;
