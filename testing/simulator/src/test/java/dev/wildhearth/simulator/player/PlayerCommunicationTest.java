@@ -22,6 +22,7 @@ import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.Machine;
 import java.nio.ByteBuffer;
@@ -45,6 +46,8 @@ class PlayerCommunicationTest {
     private static final int MACHINE = 2006;
     private static final int READ_QUERY = 1;
     private static final int WRITE_QUERY = 2;
+    private static final int SCAN_QUERY = 3;
+    private static final int SCANNED_RECORD_COUNT = 16;
 
     private final TestCluster cluster =
             PluginAssembly.startCluster(SimulationSettings.DEFAULTS, PlayerCommunicationTest::registerRules);
@@ -94,6 +97,21 @@ class PlayerCommunicationTest {
             cluster.runMillis(300);
         }
         cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void readsEachUndeclaredRecordOnceWhileLogIsIdle() {
+        assertReadCountIsLinear(cluster.logIn(PLAYER_ID), () -> {});
+    }
+
+    @Test
+    @KnownBug(id = "rule-35", failure = "reads of stores")
+    void readsEachUndeclaredRecordFewTimesDuringUnrelatedEdits() {
+        PlayerClient writer = cluster.logIn(3);
+
+        assertReadCountIsLinear(
+                cluster.logIn(PLAYER_ID),
+                () -> writer.getSdk().submit(PluginAssembly.createAction(INCREMENT, 1), _ -> {}));
     }
 
     @Test
@@ -185,6 +203,31 @@ class PlayerCommunicationTest {
         return client;
     }
 
+    /** Each read goes to two stores, and each record may be read twice. */
+    private void assertReadCountIsLinear(PlayerClient reader, Runnable unrelatedEdit) {
+        for (int index = 0; index < 100; index++) {
+            unrelatedEdit.run();
+            cluster.runMillis(2);
+        }
+        long previousCount = countStoreReads();
+        CompletableFuture<QueryReply> reply = reader.getSdk().queryAsync(SCAN_QUERY, ByteString.copyFrom(new byte[4]));
+        while (!reply.isDone()) {
+            unrelatedEdit.run();
+            cluster.runMillis(2);
+        }
+
+        assertThat(reply.join().getStatus()).isEqualTo(QueryReply.Status.ANSWERED);
+        assertThat(countStoreReads() - previousCount)
+                .as("reads of stores")
+                .isBetween(2L * SCANNED_RECORD_COUNT, 4L * SCANNED_RECORD_COUNT);
+    }
+
+    private long countStoreReads() {
+        return cluster.servers.getNodes(Role.CHUNKSTORE).stream()
+                .mapToLong(store -> store.getMachine().getMetrics().getValue("store_reads_total"))
+                .sum();
+    }
+
     private QueryReply runQuery(PlayerClient client, int queryId) {
         CompletableFuture<QueryReply> reply = client.getSdk().queryAsync(queryId, ByteString.copyFrom(new byte[4]));
         cluster.waitUntil(reply::isDone);
@@ -234,6 +277,11 @@ class PlayerCommunicationTest {
                         .putInt(readCount(transaction, "first"))
                         .putInt(readCount(transaction, "second"))
                         .array())));
+        registry.addQuery(SCAN_QUERY, createRule((payload, transaction) -> {
+            for (int index = 0; index < SCANNED_RECORD_COUNT; index++) {
+                readCount(transaction, "scanned-" + index);
+            }
+        }));
         registry.addQuery(WRITE_QUERY, createRule((payload, transaction) -> transaction.createRecord("third")));
     }
 
