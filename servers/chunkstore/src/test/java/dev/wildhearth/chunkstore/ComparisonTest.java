@@ -317,22 +317,35 @@ class ComparisonTest {
         assertOnlyFirstStoreWasRepaired();
     }
 
-    /** A store that has never flushed its copy returns as with an empty disk. */
+    /** The third store crashes before the first edit, and returns with its own disk once the log has dropped the records. */
     @Test
     @KnownBug(id = "store-37", failure = "outvoted copies")
     void decidesDisputeWithThirdCopyThatWasNeverFlushed() throws IOException {
-        Store thirdStore = cluster.stores.get(2);
+        var newCluster = new StoreCluster(1);
+        Store wrongStore = newCluster.stores.getFirst();
+        Store thirdStore = newCluster.stores.get(2);
         thirdStore.node.crash();
-        writeWrongRow(store, WrongRow.WRONG_SLOT);
-        store.feed.mismatchListener.accept(PARTITION);
-        cluster.waitUntil(() -> !cluster.log.stopReasons.isEmpty());
+        newCluster.log.commitEdit(CHUNK_ID, new Mutation.SetContainer(5, Optional.of(new ContainerSpec(9, 64, 0))));
+        newCluster
+                .stores
+                .subList(0, 2)
+                .forEach(peer -> newCluster.waitUntil(() -> peer.getFlushedPosition() == newCluster.log.getPosition()));
+        newCluster.log.truncateTo(newCluster.log.getPosition());
+        writeWrongRow(wrongStore, WrongRow.WRONG_SLOT);
+        wrongStore.feed.mismatchListener.accept(PARTITION);
+        newCluster.waitUntil(() -> !newCluster.log.stopReasons.isEmpty());
+        newCluster.simulation.runFor(Duration.ofSeconds(1));
+        newCluster.log.stopReasons.clear();
 
-        thirdStore.restartOn(new MemoryRowStore());
-        cluster.simulation.runFor(Duration.ofSeconds(30));
+        thirdStore.restartOn(thirdStore.rows);
+        newCluster.simulation.runFor(Duration.ofSeconds(30));
 
-        assertThat(store.getMetric("store_outvoted_copies_total"))
+        assertThat(newCluster.stores.subList(0, 3))
+                .map(member -> member.getMetric("store_outvoted_copies_total"))
                 .as("outvoted copies")
-                .isOne();
+                .containsExactly(1L, 0L, 0L);
+        newCluster.stores.subList(0, 3).forEach(newCluster::assertMatchesLog);
+        assertThat(newCluster.log.stopReasons).isEmpty();
     }
 
     @Test

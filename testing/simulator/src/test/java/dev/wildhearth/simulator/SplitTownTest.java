@@ -12,6 +12,7 @@ import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -26,22 +27,26 @@ class SplitTownTest {
 
         int dividedCount = countSavedEdits(new PlacementSettings(8, 10, 5, Duration.ofSeconds(2)));
 
-        assertThat(undividedCount).isPositive();
+        assertThat(dividedCount).as("two edits a second for each player").isGreaterThan(2 * 20 * PLAYER_COUNT);
         assertThat(dividedCount).as("edits of the divided town").isGreaterThan(undividedCount * 3 / 4);
     }
 
     private static int countSavedEdits(PlacementSettings placement) {
         try (var cluster = new TestCluster(SimulationSettings.DEFAULTS.withPlacement(placement))) {
             var savedCount = new AtomicInteger();
+            var isStopped = new AtomicBoolean();
             for (int index = 0; index < PLAYER_COUNT; index++) {
                 Action action = Actions.triggerExplosion(List.of(createCenter(index), createCenter(index + 1)), 1);
-                repeatEdit(cluster.logIn(index + 1), action, savedCount);
+                repeatEdit(cluster.logIn(index + 1), action, savedCount, isStopped);
             }
             cluster.simulation.getNetwork().setZoneRoundTrip(Duration.ofMillis(30));
             cluster.runMillis(20_000);
             savedCount.set(0);
             cluster.runMillis(20_000);
-            return savedCount.get();
+            int count = savedCount.get();
+            isStopped.set(true);
+            cluster.assertInvariantsHold();
+            return count;
         }
     }
 
@@ -49,11 +54,13 @@ class SplitTownTest {
         return Town.createPosition(areaIndex % 2 == 0 ? -8 : 8, 200, areaIndex / 2 % 2 == 0 ? -8 : 8);
     }
 
-    private static void repeatEdit(PlayerClient client, Action action, AtomicInteger savedCount) {
+    private static void repeatEdit(
+            PlayerClient client, Action action, AtomicInteger savedCount, AtomicBoolean isStopped) {
         client.getSdk().submit(action, result -> {
-            savedCount.addAndGet(result.isSaved() ? 1 : 0);
-            if (client.getSdk().isConnected()) {
-                repeatEdit(client, action, savedCount);
+            assertThat(result.isSaved()).as(result.reason()).isTrue();
+            savedCount.incrementAndGet();
+            if (!isStopped.get()) {
+                repeatEdit(client, action, savedCount, isStopped);
             }
         });
     }
