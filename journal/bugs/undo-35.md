@@ -21,3 +21,15 @@ first reversal that debits another, and ends the step there. The console and the
 was previewed. An edit's own author is exempt, because a restore of a busy area would otherwise ask for ever.
 
 **Tests.** `UndoConfirmationTest`, `UndoIT` for the command, and the console's browser test. `UndoPropertyTest` confirms only the previewed players.
+
+## The remainder
+
+The two limits above were bugs too. A report now has `debits`: what claims take from each player beyond what the undo returns to the same container. The stored preview and the console's confirmation include them.
+Without a stored preview they must be empty, so `--apply` then stores one and exits with 1. A pass whose claims could exceed the confirmation first runs a preview of the remaining edits, and stops if that does.
+The console also asks again if the conflicts differ, unless the selection has machine steps, whose conflicts change all the time.
+
+The gross count failed as a measure: a holder who gave stolen items back to the thief gets them by one reversal and loses them by the next, and would need a confirmation for no loss.
+
+**Cost.** A script that applies an undo without a preview must repeat the command if items are followed to another player.
+
+**Tests.** `UndoConfirmationTest.stopsBeforeTakingMoreThanThePreviewShowed` and `needsNoPreviewToTakeWhatTheUndoItselfReturnsToAHolder`.

@@ -17,3 +17,13 @@ A plug-in's gift that writes data counts as a purchase unless `--keep-data` name
 
 **Tests.** `UndoPropertyTest.defaultCommandsLeaveNoBuyerPoorer` requires that no uninvolved player loses more value than they received without paying, and that the total is exact.
 `UndoItemsTest.takesFromABuyerOnlyOnRequest` and `followsABuiltInTradeOnlyIfItIsAGift`.
+
+## Payments in a separate edit
+
+Two gifts and a sale leave the same trail, so no rule is exact. Any other item that a player gave to a selected one in the range, and does not get back, now counts as the payment for what that player received (`SeparatePayments`).
+Whether a selected payment returns is known only at the end, so a preview of the whole result decides it.
+
+Gifts between two players of whom neither is selected still count as gifts. Treating them as sales would stop the undo at any two players who share items both ways,
+which `UndoPropertyTest.defaultCommandsRevertTheftsWithoutConflicts` forbids. Such a holder is now always named in a preview before losing anything (undo-35).
+
+**Test.** `UndoOppositeTransfersTest.buyerWhoPaidInASeparateEditKeepsTheGoodsUnlessRepaid`.

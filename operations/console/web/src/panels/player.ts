@@ -108,7 +108,7 @@ async function changeBan(player: string, action: string): Promise<string> {
   return `The ${action} is saved.`;
 }
 
-/** The server answers a confirmation with a new preview if the undo would take items from other players by now. */
+/** The server answers a confirmation with a new preview if the undo would take or leave other items by now. */
 async function undoEdits(player: string): Promise<string> {
   let result: UndoPreview | UndoReport = await fetchJson<UndoPreview>("undo", {
     player,
@@ -124,7 +124,7 @@ async function undoEdits(player: string): Promise<string> {
     )
       return [CANCELLED, ...describePauses(report)].join("\n");
     result = await fetchJson<UndoPreview | UndoReport>("undo", { player, since, endPosition, playersDigest }, "POST");
-    notice = "Items have moved to other players since the preview. ";
+    notice = "Items have moved since the preview. ";
   }
   return `Reverted ${describeReport(result)}`;
 }

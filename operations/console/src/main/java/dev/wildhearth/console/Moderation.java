@@ -9,6 +9,7 @@ import dev.wildhearth.console.map.PlayerLayer;
 import dev.wildhearth.undo.UnconfirmedPlayersException;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoConfirmation;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.Ban;
@@ -42,7 +43,7 @@ final class Moderation {
      * The range starts at {@code since}, in Unix milliseconds. Its end is a log position, which no clock affects.
      *
      * @param debitedPlayerIds those of {@code report} as text, because a JavaScript number cannot hold every player id
-     * @param playersDigest stands for those ids in the confirmation; empty if there are none
+     * @param playersDigest stands in the confirmation for what the undo takes from other players, and what it cannot revert
      */
     record UndoPreview(
             long since, String endPosition, List<String> debitedPlayerIds, String playersDigest, UndoReport report) {}
@@ -124,7 +125,7 @@ final class Moderation {
 
     /**
      * {@code since}, {@code endPosition} and {@code playersDigest} are those of the confirmed {@link UndoPreview}. Returns the
-     * {@link UndoReport}, or a new preview if the undo would take items from other players by now.
+     * {@link UndoReport}, or a new preview if the undo would take or leave other items by now.
      */
     Record undoEdits(QueryParameters query) {
         long sinceMillis = query.getLong("since", 0, Long.MAX_VALUE);
@@ -137,7 +138,7 @@ final class Moderation {
             return new Undo(getClients())
                     .revertConfirmedEdits(
                             selectEdits(query, sinceMillis, endPosition),
-                            preview.report().debitedPlayerIds(),
+                            UndoConfirmation.ofPreview(preview.report()),
                             _ -> {});
         } catch (UnconfirmedPlayersException _) {
             return createPreview(query, sinceMillis, endPosition);
@@ -148,9 +149,13 @@ final class Moderation {
         UndoReport report = new Undo(getClients()).previewEdits(selectEdits(query, sinceMillis, endPosition), _ -> {});
         List<String> playerIds =
                 report.debitedPlayerIds().stream().map(String::valueOf).toList();
-        String digest = playerIds.isEmpty()
+        // The conflicts of running machines change with every step, so no preview of them could be confirmed.
+        List<?> conflicts = report.stoppedMachines().isEmpty() ? report.conflicts() : List.of();
+        String digest = playerIds.isEmpty() && conflicts.isEmpty()
                 ? ""
-                : UUID.nameUUIDFromBytes(playerIds.toString().getBytes(StandardCharsets.UTF_8))
+                : UUID.nameUUIDFromBytes(List.of(playerIds, report.debits(), conflicts)
+                                .toString()
+                                .getBytes(StandardCharsets.UTF_8))
                         .toString();
         return new UndoPreview(sinceMillis, Long.toString(endPosition), playerIds, digest, report);
     }

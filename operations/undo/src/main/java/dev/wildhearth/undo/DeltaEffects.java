@@ -3,6 +3,7 @@ package dev.wildhearth.undo;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditEffect.SlotChange;
 import dev.wildhearth.world.undo.EditEffect.ValueChange;
 import dev.wildhearth.world.undo.Holding;
@@ -47,11 +48,15 @@ record DeltaEffects(Map<Location, List<ValueChange>> locations, Map<Holding, Lis
         return effects;
     }
 
+    static List<EditEffect.ItemChange> computeItemChanges(ResourceDelta delta) {
+        return computeEffects(delta, Mutation.SetSlot.class::isInstance).items.entrySet().stream()
+                .map(entry -> new EditEffect.ItemChange(entry.getKey(), entry.getValue(), false, 0, List.of()))
+                .toList();
+    }
+
     /** Passes each holding that {@code delta} changed to {@code consumer}, with the signed change of its count. */
     static void forEachItemChange(ResourceDelta delta, BiConsumer<Holding, Long> consumer) {
-        computeEffects(delta, Mutation.SetSlot.class::isInstance)
-                .items
-                .forEach((holding, slots) -> consumer.accept(holding, sumAddedCount(slots)));
+        computeItemChanges(delta).forEach(change -> consumer.accept(change.holding(), change.sumAddedCount()));
     }
 
     /** Like {@link #forEachItemChange}, but passes the change of each mutation, also if a later one cancels it. */

@@ -12,15 +12,11 @@ import java.util.stream.Collectors;
 
 /** Reads the edits of a selection from the audit trail. */
 final class EditFinder {
-    /** A generous estimate of the heap that a mutation and its share of a plan occupy. */
-    private static final long HEAP_BYTES_PER_MUTATION = 1024;
-
-    private static final long MAX_MUTATION_COUNT = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MUTATION;
-
     private final History history;
     private final UndoSelection selection;
     private final Map<EditId, RecordedEdit> edits = new HashMap<>();
-    private long mutationCount;
+    private final HeapBudget budget =
+            new HeapBudget("the selection does not fit the heap; divide it by time, and revert the newest part first");
 
     private EditFinder(History history, UndoSelection selection) {
         this.history = history;
@@ -89,13 +85,7 @@ final class EditFinder {
 
     private void addDelta(EditId editId, ResourceDelta delta) {
         if (edits.computeIfAbsent(editId, RecordedEdit::new).deltas().put(delta.resourceId(), delta) == null) {
-            mutationCount +=
-                    delta.mutations().size() + ResourceDelta.CODEC.encode(delta).length * 4L / HEAP_BYTES_PER_MUTATION;
-        }
-        if (mutationCount > MAX_MUTATION_COUNT) {
-            throw new UndoException(
-                    "the selection does not fit the heap; divide it by time, and revert the newest part first: max_change_count="
-                            + MAX_MUTATION_COUNT);
+            budget.addDelta(delta);
         }
     }
 }

@@ -3,16 +3,21 @@ package dev.wildhearth.undo;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.EntityMutations;
 import dev.wildhearth.world.EntityTable;
+import dev.wildhearth.world.Motion;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.Conflict;
+import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.EntityHint;
+import dev.wildhearth.world.undo.Reversal;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +46,16 @@ final class EntityLocator {
 
         long lastPosition;
 
+        /** The last one that the trail has. */
+        Optional<Motion> motion = Optional.empty();
+
+        long motionPosition;
+
+        /** Whether the stored chunks were searched for the entity, and whether that has failed. */
+        boolean isSearched;
+
+        boolean isLost;
+
         Optional<Map.Entry<ResourceId, Presence>> findLastChunk() {
             return presences.entrySet().stream().max(Map.Entry.comparingByValue());
         }
@@ -51,6 +66,8 @@ final class EntityLocator {
 
     /** The trails are known up to this position. */
     private long readPosition;
+
+    private boolean isTrimmed;
 
     /** Each entity that is asked for must have a change at {@code startPosition} or later. */
     EntityLocator(long startPosition) {
@@ -66,6 +83,54 @@ final class EntityLocator {
         readPosition = history.endPosition();
         newIds.forEach(entityId -> trails.put(entityId, new Trail()));
         readTrails(history, newIds, startPosition - 1, readPosition);
+        if (isTrimmed) {
+            searchEntities(history.clients(), entityIds);
+        }
+    }
+
+    /** Records the entities that {@code reversal} has removed. The trail has no steps of a preview. */
+    void addReversal(EditEffect effect, Reversal reversal) {
+        effect.locations().stream()
+                .filter(change -> change.spawnsEntity() && !reversal.keepsLocation(change.location()))
+                .forEach(change ->
+                        getTrail(change.location().resourceId()).presences.replaceAll((_, _) -> Presence.REMOVED));
+    }
+
+    /** A worker reports each entity that it does not find as changed, but only the trail may be at fault. */
+    Reversal reportLostEntities(Reversal reversal) {
+        return new Reversal(
+                reversal.editId(),
+                reversal.changes(),
+                reversal.usedClaims(),
+                reversal.conflicts().stream()
+                        .map(conflict -> conflict.kind() == Conflict.Kind.CHANGED_SINCE
+                                        && conflict.location().resourceId().isEntity()
+                                        && getTrail(conflict.location().resourceId()).isLost
+                                ? Conflict.ofLocation(Conflict.Kind.NOT_RECORDED, conflict.location())
+                                : conflict)
+                        .toList());
+    }
+
+    /** Crossings are machine steps, which expire before the edits of players. */
+    private void searchEntities(UndoClients clients, Collection<ResourceId> entityIds) {
+        var origins = new HashMap<ResourceId, EntitySearch.Origin>();
+        for (ResourceId entityId : entityIds) {
+            Trail trail = getTrail(entityId);
+            trail.findLastChunk()
+                    .filter(last -> !trail.isSearched && last.getValue() != Presence.REMOVED)
+                    .ifPresent(last -> origins.put(entityId, new EntitySearch.Origin(last.getKey(), trail.motion)));
+        }
+        Map<ResourceId, ResourceId> chunkIds = EntitySearch.findChunks(clients, origins);
+        for (ResourceId entityId : origins.keySet()) {
+            Trail trail = getTrail(entityId);
+            ResourceId chunkId = chunkIds.get(entityId);
+            trail.isSearched = true;
+            trail.isLost = chunkId == null;
+            if (chunkId != null) {
+                trail.presences.clear();
+                trail.presences.put(chunkId, Presence.PRESENT);
+            }
+        }
     }
 
     /** Requires {@link #locateEntities}. Returns nothing if retention has deleted the entity's history. */
@@ -109,7 +174,7 @@ final class EntityLocator {
         }
         AuditQuery query =
                 AuditQuery.ofPositions(afterPosition, endPosition).withFilter(DeltaFilter.ALL.withResources(entityIds));
-        history.scanRange(
+        AuditScan.Coverage coverage = history.scanRange(
                 query,
                 UndoProgress.Phase.TRACING,
                 (editId, delta) -> delta.mutations().stream()
@@ -119,6 +184,7 @@ final class EntityLocator {
                         .map(ResourceId::ofEntity)
                         .filter(entityIds::contains)
                         .forEach(entityId -> addDelta(entityId, editId, delta)));
+        isTrimmed |= coverage.trimmedPosition() > 0;
     }
 
     private Trail getTrail(ResourceId entityId) {
@@ -135,14 +201,27 @@ final class EntityLocator {
         if (editId.position() == trail.lastPosition) {
             trail.presences.put(delta.resourceId(), computePresence(entityId.getEntityId(), delta));
         }
+        Set<Integer> keys = findEntityKeys(entityId.getEntityId(), delta);
+        for (Mutation mutation : delta.mutations()) {
+            if (editId.position() >= trail.motionPosition
+                    && mutation instanceof Mutation.SetEntityMotion set
+                    && keys.contains(set.entityKey())) {
+                trail.motion = Optional.of(set.motion());
+                trail.motionPosition = editId.position();
+            }
+        }
+    }
+
+    private static Set<Integer> findEntityKeys(long entityId, ResourceDelta delta) {
+        return delta.mutations().stream()
+                .filter(mutation -> EntityMutations.findEntityId(mutation) == entityId)
+                .map(EntityMutations::findEntityKey)
+                .collect(Collectors.toSet());
     }
 
     /** {@code delta} names the entity. */
     private static Presence computePresence(long entityId, ResourceDelta delta) {
-        Set<Integer> keys = delta.mutations().stream()
-                .filter(mutation -> EntityMutations.findEntityId(mutation) == entityId)
-                .map(EntityMutations::findEntityKey)
-                .collect(Collectors.toSet());
+        Set<Integer> keys = findEntityKeys(entityId, delta);
         for (Mutation mutation : delta.mutations().reversed()) {
             boolean namesEntity = EntityMutations.findEntityId(mutation) == entityId;
             if (namesEntity && mutation instanceof Mutation.SetEntityDeparture) {

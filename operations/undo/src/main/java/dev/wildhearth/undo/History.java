@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The audit trail up to {@code endPosition}.
@@ -27,6 +28,32 @@ import java.util.function.LongConsumer;
 record History(UndoClients clients, long endPosition, LongConsumer onTrimming, Consumer<UndoProgress> onProgress) {
     /** Each page's request and response repeat the positions of a query. */
     private static final int MAX_QUERY_POSITIONS = 20_000;
+
+    /** Returns this history for reads before the selected range, whose gaps do not make a report incomplete. */
+    History withoutTrimmingReports() {
+        return new History(clients, endPosition, _ -> {}, onProgress);
+    }
+
+    /** Returns queries that together select the batches at {@code positions}, in ascending order. */
+    static List<AuditQuery> listBatchQueries(long[] positions) {
+        long[] sortedPositions = Arrays.stream(positions).sorted().distinct().toArray();
+        return IntStream.iterate(0, index -> index < sortedPositions.length, index -> index + MAX_QUERY_POSITIONS)
+                .mapToObj(index -> AuditQuery.ofBatches(Arrays.copyOfRange(
+                        sortedPositions, index, Math.min(sortedPositions.length, index + MAX_QUERY_POSITIONS))))
+                .toList();
+    }
+
+    /** Returns those of {@code editIds} that the trail has with all deltas and old values, in execution order. */
+    List<RecordedEdit> readRecordedEdits(Set<EditId> editIds) {
+        var edits = new HashMap<EditId, RecordedEdit>();
+        readWholeEdits(
+                editIds,
+                (editId, delta) -> edits.computeIfAbsent(editId, RecordedEdit::new)
+                        .deltas()
+                        .put(delta.resourceId(), delta));
+        edits.values().removeIf(edit -> !edit.hasAllDeltas() || !edit.hasOldValues());
+        return RecordedEdit.sortByExecution(edits.values());
+    }
 
     /** Reads all deltas of {@code editIds}, with those of entities in the form of {@link EntityDeltas}. */
     void readWholeEdits(Set<EditId> editIds, BiConsumer<EditId, ResourceDelta> consumer) {
@@ -45,17 +72,14 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
             DeltaFilter filter,
             UndoProgress.Phase phase,
             BiConsumer<EditId, ResourceDelta> consumer) {
-        long[] positions =
-                editIds.stream().mapToLong(EditId::position).sorted().distinct().toArray();
-        for (int index = 0; index < positions.length; index += MAX_QUERY_POSITIONS) {
-            AuditQuery query = AuditQuery.ofBatches(
-                    Arrays.copyOfRange(positions, index, Math.min(positions.length, index + MAX_QUERY_POSITIONS)));
+        for (AuditQuery query :
+                listBatchQueries(editIds.stream().mapToLong(EditId::position).toArray())) {
             var scan = new CheckedScan(clients, query.withFilter(filter), phase, onProgress, (editId, delta) -> {
                 if (editIds.contains(editId)) {
                     consumer.accept(editId, delta);
                 }
             });
-            scan.requirePermanentOmissions(positions[index]);
+            scan.requirePermanentOmissions(query.positions()[0]);
         }
     }
 
@@ -66,7 +90,7 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
      */
     Map<ResourceId, Long> readChanges(
             Set<ResourceId> resourceIds, long startPosition, BiConsumer<EditId, ResourceDelta> consumer) {
-        if (resourceIds.isEmpty()) {
+        if (resourceIds.isEmpty() || startPosition > endPosition) {
             return Map.of();
         }
         var lastVersions = new HashMap<ResourceId, Long>();
@@ -86,9 +110,11 @@ record History(UndoClients clients, long endPosition, LongConsumer onTrimming, C
             }
         };
         var entitySources = new HashMap<EditId, List<ResourceDelta>>();
+        HeapBudget budget = HeapBudget.createForLaterChanges();
         AuditScan.Coverage coverage = scanResources(resourceIds, startPosition - 1, endPosition, (editId, delta) -> {
             onDelta.accept(editId, EntityDeltas.removeEntities(delta));
             if (namesEntity(delta, resourceIds)) {
+                budget.addDelta(delta);
                 addEntitySource(editId, delta, entitySources);
             }
         });

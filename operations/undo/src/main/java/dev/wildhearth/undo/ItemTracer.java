@@ -36,11 +36,13 @@ final class ItemTracer {
 
     private record ReturnableCredit(Credit credit, ItemChange source) {}
 
-    /** {@code purchases} has, by edit, the items that are not claimed because their holders paid for them. */
-    record Plan(List<EditEffect> effects, Map<EditId, List<Claim>> purchases) {}
+    /** See {@link PassPlanner.Plan}. */
+    record Result(List<EditEffect> effects, Map<EditId, List<Claim>> purchases, Map<Holding, Long> claimOwnerIds) {}
 
     private final TransferLog log;
     private final UndoSelection selection;
+    private final CarrierTransfers carriers;
+    private final SeparatePayments payments;
     private final Map<EditId, RecordedEdit> edits;
     private final boolean expectsReversals;
     private final TransferWalker walker;
@@ -57,6 +59,9 @@ final class ItemTracer {
     /** The edits that consumed items which an older edit owes. */
     private final Set<EditId> requiredIds = new HashSet<>();
 
+    /** What selected purchases paid with items that an older edit owes, by the payer's holding. */
+    private final Map<TransferKey, Long> requiredPriceCounts = new HashMap<>();
+
     /** Where the latest edit so far left a selected player's own property. */
     private final Set<Location> selectedPlayersLocations = new HashSet<>();
 
@@ -65,8 +70,16 @@ final class ItemTracer {
 
     private final Map<EditId, List<Claim>> purchases = new HashMap<>();
 
-    private ItemTracer(
-            TransferLog log, UndoSelection selection, Map<EditId, RecordedEdit> edits, boolean expectsReversals) {
+    /** {@code expectsReversals} is whether {@code edits} count as about to return what they took, and not as transfers. */
+    ItemTracer(
+            TransferLog log,
+            UndoSelection selection,
+            CarrierTransfers carriers,
+            SeparatePayments payments,
+            Map<EditId, RecordedEdit> edits,
+            boolean expectsReversals) {
+        this.carriers = carriers;
+        this.payments = payments;
         this.log = log;
         this.selection = selection;
         this.edits = edits;
@@ -74,45 +87,61 @@ final class ItemTracer {
         walker = new TransferWalker(log, editId -> expectsReversals && edits.containsKey(editId));
     }
 
-    /**
-     * Returns {@code effects} with their claims.
-     *
-     * @param effects those of {@code edits}, in execution order
-     * @param expectsReversals whether the edits count as about to return what they took, and not as transfers
-     */
-    static Plan addClaims(
-            TransferLog log,
-            UndoSelection selection,
-            Map<EditId, RecordedEdit> edits,
-            List<EditEffect> effects,
-            boolean expectsReversals) {
-        return log.computeResult(() -> new ItemTracer(log, selection, edits, expectsReversals).traceEffects(effects));
-    }
-
-    private Plan traceEffects(List<EditEffect> effects) {
+    /** Adds claims to {@code effects}, which are in execution order and have only those of {@link ReturnedTransfers}. */
+    Result traceEffects(List<EditEffect> effects) {
         for (EditEffect effect : effects) {
+            effect.listClaims().forEach(offset -> useOffset(effect, offset));
             effect.locations().stream()
                     .filter(change -> change.replacesContainer() && !change.isOverwritten())
                     .forEach(change -> restorableLocations.add(change.location()));
-            if (expectsReversals) {
-                listWithdrawals(effect).forEach(change -> addAvailableCount(change.holding(), -change.sumAddedCount()));
-            }
         }
         // What left a container arrived before it left, so the newest edits get the items that are still there.
         for (EditEffect effect : effects.reversed()) {
-            for (ItemChange deposit : listDeposits(effect)) {
-                suppliedCounts.put(
-                        new TransferKey(effect.id(), deposit.holding()),
-                        takeAvailableItems(
-                                deposit.holding(), deposit.isContainerReplaced() ? 0 : deposit.sumAddedCount()));
+            supplyDeposits(effect);
+            if (expectsReversals) {
+                effect.listWithdrawals()
+                        .forEach(change -> addAvailableCount(change.holding(), getUnusedCount(effect, change)));
             }
         }
+        // What older reversals return serves only the edits that still lack items, in a later pass.
+        effects.reversed().forEach(this::supplyDeposits);
         var tracedEffects = new ArrayList<EditEffect>();
         for (EditEffect effect : effects) {
             tracedEffects.add(traceEffect(effect)
                     .withAllowsPartialReversal(effect.allowsPartialReversal() && !isAuthorProtectedBuyer(effect)));
         }
-        return new Plan(tracedEffects, purchases);
+        return new Result(tracedEffects, purchases, findClaimOwners(tracedEffects));
+    }
+
+    private void supplyDeposits(EditEffect effect) {
+        for (ItemChange deposit : effect.listDeposits()) {
+            suppliedCounts.merge(
+                    new TransferKey(effect.id(), deposit.holding()),
+                    takeAvailableItems(
+                            deposit.holding(), deposit.isContainerReplaced() ? 0 : getMissingCount(effect, deposit)),
+                    Long::sum);
+        }
+    }
+
+    private void useOffset(EditEffect effect, Claim offset) {
+        for (EditId editId : List.of(effect.id(), offset.path().getFirst().editId())) {
+            walker.addUsedCount(editId, offset.holding(), offset.count());
+            walker.addUsedCount(editId, offset.source(), offset.count());
+        }
+    }
+
+    private Map<Holding, Long> findClaimOwners(List<EditEffect> effects) {
+        var ownerIds = new HashMap<Holding, Long>();
+        effects.stream().flatMap(effect -> effect.listClaims().stream()).forEach(claim -> {
+            Container container = log.findContainer(claim.source());
+            long ownerId = container == null
+                    ? ContainerSpec.NO_OWNER
+                    : container.getSpec().ownerId();
+            if (ownerId != ContainerSpec.NO_OWNER && !selection.getPlayerIds().contains(ownerId)) {
+                ownerIds.put(claim.source(), ownerId);
+            }
+        });
+        return ownerIds;
     }
 
     /** A partial reversal may take from the author without a refund, which only a selected player must accept. */
@@ -128,20 +157,20 @@ final class ItemTracer {
                 .forEach(
                         change -> authorsAddedCounts.merge(change.holding().item(), change.sumAddedCount(), Long::sum));
         return authorsAddedCounts.values().stream().anyMatch(count -> count < 0)
-                && listDeposits(effect).stream()
+                && effect.listDeposits().stream()
                         .anyMatch(deposit -> authorsAddedCounts.getOrDefault(
                                         deposit.holding().item(), 0L)
                                 >= 0);
     }
 
     private EditEffect traceEffect(EditEffect effect) {
-        var claims = new ArrayList<Claim>();
+        var claims = new ArrayList<>(effect.listClaims());
         boolean repaysOnlySelectedPlayers = repaysOnlySelectedPlayers(effect);
         Map<ItemStack, Long> owedCounts = repaysOnlySelectedPlayers ? new HashMap<>() : sumOwedItems(effect, claims);
-        for (ItemChange deposit : listDeposits(effect)) {
+        for (ItemChange deposit : effect.listDeposits()) {
             owedCounts.merge(deposit.holding().item(), -getSuppliedCount(effect.id(), deposit.holding()), Long::sum);
         }
-        for (ItemChange deposit : listDeposits(effect)) {
+        for (ItemChange deposit : effect.listDeposits()) {
             Holding holding = deposit.holding();
             if (selection.followsItems()) {
                 long followedCount = walker.followItems(
@@ -156,9 +185,13 @@ final class ItemTracer {
                 addCredit(new Credit(effect, deposit));
             }
         }
-        effect.locations().stream()
-                .map(LocationChange::location)
-                .forEach(repaysOnlySelectedPlayers ? selectedPlayersLocations::add : selectedPlayersLocations::remove);
+        for (LocationChange change : effect.locations()) {
+            if (!repaysOnlySelectedPlayers) {
+                selectedPlayersLocations.remove(change.location());
+            } else if (!change.location().resourceId().isEntity() || change.spawnsEntity()) {
+                selectedPlayersLocations.add(change.location());
+            }
+        }
         return effect.withItems(effect.items().stream()
                 .map(change -> change.withClaims(claims.stream()
                         .filter(claim -> claim.holding().equals(change.holding()))
@@ -170,25 +203,35 @@ final class ItemTracer {
         if (requiredIds.contains(effect.id())) {
             return false;
         }
-        List<ItemChange> withdrawals = listWithdrawals(effect);
+        List<ItemChange> withdrawals = effect.listWithdrawals();
         return withdrawals.isEmpty()
-                ? !effect.locations().isEmpty()
-                        && effect.locations().stream()
-                                .allMatch(change -> selectedPlayersLocations.contains(change.location()))
+                ? changesOnlySelectedPlayersLocations(effect)
                 : withdrawals.stream().allMatch(change -> belongsToSelectedPlayer(effect, change));
+    }
+
+    private boolean changesOnlySelectedPlayersLocations(EditEffect effect) {
+        return !effect.locations().isEmpty()
+                && effect.locations().stream().allMatch(change -> selectedPlayersLocations.contains(change.location()));
     }
 
     /** Returns what the edit created or took from others. Adds to {@code claims} those that take nothing. */
     private Map<ItemStack, Long> sumOwedItems(EditEffect effect, List<Claim> claims) {
         Map<ItemStack, Long> owedCounts = effect.sumCreatedItems();
-        owedCounts.values().removeIf(createdCount -> createdCount < 0);
-        List<ItemChange> withdrawals = listWithdrawals(effect);
+        // A selected player's own container refunds its price, whoever has filled it.
+        boolean isRefund = !requiredIds.contains(effect.id()) && changesOnlySelectedPlayersLocations(effect);
+        owedCounts.values().removeIf(createdCount -> createdCount < 0 || isRefund);
+        List<ItemChange> withdrawals = effect.listWithdrawals();
         // A selected player would receive the claimed items for which others have no room.
         boolean requiresRoom = withdrawals.stream().anyMatch(change -> belongsToSelectedPlayer(effect, change));
         for (ItemChange withdrawal : withdrawals) {
-            if (!belongsToSelectedPlayer(effect, withdrawal) && (!requiresRoom || hasRoom(effect, withdrawal))) {
+            if (belongsToSelectedPlayer(effect, withdrawal)) {
+                owedCounts.merge(
+                        withdrawal.holding().item(),
+                        requiredPriceCounts.getOrDefault(new TransferKey(effect.id(), withdrawal.holding()), 0L),
+                        Long::sum);
+            } else if (!requiresRoom || hasRoom(effect, withdrawal)) {
                 if (!expectsReversals) {
-                    listDeposits(effect).stream()
+                    effect.listDeposits().stream()
                             .filter(deposit -> deposit.holding()
                                     .item()
                                     .equals(withdrawal.holding().item()))
@@ -204,7 +247,10 @@ final class ItemTracer {
     private void addCredit(Credit credit) {
         Holding holding = credit.deposit().holding();
         creditsByHolding.computeIfAbsent(holding, _ -> new ArrayDeque<>()).add(credit);
-        for (ItemChange source : listWithdrawals(credit.effect())) {
+        if (carriers.isPendingPickup(credit.effect().id())) {
+            return;
+        }
+        for (ItemChange source : credit.effect().listWithdrawals()) {
             creditsByParty
                     .computeIfAbsent(
                             new CreditKey(holding, identifyParty(credit.effect(), source)), _ -> new ArrayDeque<>())
@@ -275,10 +321,11 @@ final class ItemTracer {
         @Override
         public long visitArrival(Transfer deposit, long count, List<Hop> path) {
             Holding holder = deposit.holding();
-            if (!selection.takesFromBuyers() && log.isClaimable(deposit) && includesPurchase(path)) {
+            if (!selection.takesFromBuyers() && log.isClaimable(path.getLast()) && includesPurchase(path)) {
                 purchases
                         .computeIfAbsent(effect.id(), _ -> new ArrayList<>())
                         .add(new Claim(origin, holder, count, path));
+                requirePrice(path, count);
                 return 0;
             }
             // A selected edit on the path no longer needs the items of its cancelled part.
@@ -286,10 +333,19 @@ final class ItemTracer {
             suppliedCounts.merge(new TransferKey(deposit.editId(), holder), -releasedCount, Long::sum);
             addAvailableCount(holder, releasedCount);
             long heldCount = takeAvailableItems(holder, log.isReplaced(deposit) ? 0 : count);
-            if (heldCount > 0 && log.isClaimable(deposit)) {
+            if (heldCount > 0 && log.isClaimable(path.getLast())) {
                 claims.add(new Claim(origin, holder, heldCount, path));
             }
             return count - heldCount;
+        }
+
+        /** If {@code path} ends with a selected purchase, its own reversal follows the price, and returns the goods for it. */
+        private void requirePrice(List<Hop> path, long count) {
+            Hop hop = path.getLast();
+            if (edits.containsKey(hop.editId()) && !includesPurchase(path.subList(0, path.size() - 1))) {
+                requiredPriceCounts.merge(new TransferKey(hop.editId(), hop.sender()), count, Long::sum);
+                walker.addUsedCount(hop.editId(), hop.recipient(), -count);
+            }
         }
 
         /**
@@ -299,16 +355,16 @@ final class ItemTracer {
         private boolean includesPurchase(List<Hop> path) {
             return path.reversed().stream()
                     .takeWhile(hop -> !isSelectedInventory(hop.recipient()))
-                    .anyMatch(log::isPurchase);
+                    .anyMatch(hop -> log.isPurchase(hop) || payments.isPaid(hop.sender(), hop.recipient()));
         }
 
         /** A reversal of the consuming edit must not return more than its author then gives up. */
         @Override
         public void visitConsumption(Transfer withdrawal, long otherCount) {
-            if (otherCount <= countPresentItems(withdrawal.holding())
+            if (otherCount <= log.countItems(withdrawal.holding())
                     && (effect.locations().isEmpty()
                             || !effect.locations().stream().allMatch(LocationChange::isOverwritten))
-                    && listWithdrawals(effect).stream().allMatch(change -> hasRoom(effect, change))) {
+                    && effect.listWithdrawals().stream().allMatch(change -> hasRoom(effect, change))) {
                 requiredIds.add(withdrawal.editId());
             }
         }
@@ -325,7 +381,7 @@ final class ItemTracer {
                         .anyMatch(stack -> stack.isEmpty()
                                 || (stack.withCount(1).equals(holding.item())
                                         && stack.count() < container.getSpec().stackLimit()))
-                || listDeposits(effect).stream()
+                || effect.listDeposits().stream()
                         .anyMatch(deposit -> deposit.holding().getLocation().equals(holding.getLocation()));
     }
 
@@ -335,7 +391,8 @@ final class ItemTracer {
     }
 
     private boolean belongsToSelectedPlayer(EditEffect effect, ItemChange change) {
-        return selection.getPlayerIds().contains(effect.findOwnerId(change, log.findContainer(change.holding())));
+        return carriers.isSelectedPlayersDrop(change.holding())
+                || selection.getPlayerIds().contains(effect.findOwnerId(change, log.findContainer(change.holding())));
     }
 
     private boolean isSelectedInventory(Holding holding) {
@@ -356,22 +413,13 @@ final class ItemTracer {
     }
 
     private long takeAvailableItems(Holding holding, long maxCount) {
-        long count = Math.min(maxCount, availableCounts.computeIfAbsent(holding, this::countPresentItems));
+        long count = Math.min(maxCount, availableCounts.computeIfAbsent(holding, log::countItems));
         addAvailableCount(holding, -count);
         return count;
     }
 
     private void addAvailableCount(Holding holding, long count) {
-        availableCounts.put(holding, availableCounts.computeIfAbsent(holding, this::countPresentItems) + count);
-    }
-
-    private long countPresentItems(Holding holding) {
-        Container container = log.findContainer(holding);
-        List<ItemStack> slots = container == null ? List.of() : container.getSlots();
-        return slots.stream()
-                .filter(stack -> !stack.isEmpty() && stack.withCount(1).equals(holding.item()))
-                .mapToLong(ItemStack::count)
-                .sum();
+        availableCounts.put(holding, availableCounts.computeIfAbsent(holding, log::countItems) + count);
     }
 
     /** Returns whether the edit's deposits may be payments for other items or for data. */
@@ -382,17 +430,5 @@ final class ItemTracer {
                                 .distinct()
                                 .count()
                         > 1;
-    }
-
-    private static List<ItemChange> listDeposits(EditEffect effect) {
-        return effect.items().stream()
-                .filter(change -> change.sumAddedCount() > 0)
-                .toList();
-    }
-
-    private static List<ItemChange> listWithdrawals(EditEffect effect) {
-        return effect.items().stream()
-                .filter(change -> change.sumAddedCount() < 0)
-                .toList();
     }
 }

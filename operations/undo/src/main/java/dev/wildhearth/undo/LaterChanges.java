@@ -1,6 +1,5 @@
 package dev.wildhearth.undo;
 
-import dev.wildhearth.world.ChunkBox;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -13,12 +12,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds which results of the selected edits other edits have overwritten, even if with an equal value. */
 final class LaterChanges {
@@ -32,8 +30,7 @@ final class LaterChanges {
     /** By entity: the last version that was read. */
     private final Map<ResourceId, Long> readVersions = new HashMap<>();
 
-    /** By chunk and version: the box that an import has written. */
-    private final Map<ResourceId, NavigableMap<Long, ChunkBox>> importedBoxes = new HashMap<>();
+    private final ImportedBoxes importedBoxes = new ImportedBoxes();
 
     private final Set<Location> locations = new HashSet<>();
     private final UndoSelection selection;
@@ -61,6 +58,7 @@ final class LaterChanges {
                         addDelta(editId, delta);
                     }
                 }));
+        importedBoxes.readReceipts(history.clients(), lostVersions);
     }
 
     /** Returns the version of an entity up to which its writes are known, or 0 if no selected edit changed it. */
@@ -70,10 +68,7 @@ final class LaterChanges {
 
     /** Adds the writes of {@code delta} that no undo has reverted. */
     void addDelta(EditId editId, ResourceDelta delta) {
-        delta.findReplacedBlocks()
-                .ifPresent(blocks -> importedBoxes
-                        .computeIfAbsent(delta.resourceId(), _ -> new TreeMap<>())
-                        .put(delta.version(), blocks.box()));
+        importedBoxes.addDelta(delta);
         Predicate<Mutation> isRelevant = mutation -> mutation instanceof Mutation.Reversible reversible
                 && !(mutation instanceof Mutation.SetSlot)
                 && selection.revertsMutation(mutation)
@@ -90,16 +85,22 @@ final class LaterChanges {
     }
 
     /**
-     * Returns a location of {@code edit} that a deleted change may have written. A removed block is exempt: it returns
-     * only in place of air, so no kept write is lost.
+     * Returns a location of {@code edit} that a deleted change may have written. A removed block returns only in place of
+     * air, and items only to a container, so for those only an import matters.
      */
     Optional<Location> findUnrecordedLocation(RecordedEdit edit) {
         if (lostVersions.isEmpty()) {
             return Optional.empty();
         }
-        return computeEffect(edit).locations().stream()
-                .filter(change -> change.changesValue() && !change.isRemoval())
-                .map(EditEffect.LocationChange::location)
+        EditEffect effect = computeEffect(edit);
+        return Stream.concat(
+                        effect.locations().stream()
+                                .filter(change -> change.changesValue()
+                                        && (!change.isRemoval() || importedBoxes.mayBeImported(change.location())))
+                                .map(EditEffect.LocationChange::location),
+                        effect.items().stream()
+                                .map(change -> change.holding().getLocation())
+                                .filter(importedBoxes::mayBeReplaced))
                 .filter(location ->
                         lostVersions.getOrDefault(location.resourceId(), 0L) > edit.getVersion(location.resourceId()))
                 .findFirst();
@@ -134,18 +135,11 @@ final class LaterChanges {
 
     private boolean isReplacedAfter(Location container, long version) {
         return containerReplacementVersions.getOrDefault(container, 0L) > version
-                || isImportedAfter(container, version);
-    }
-
-    private boolean isImportedAfter(Location location, long version) {
-        NavigableMap<Long, ChunkBox> boxes = importedBoxes.get(location.resourceId());
-        return boxes != null
-                && location.dataKey().isEmpty()
-                && boxes.tailMap(version, false).values().stream().anyMatch(box -> box.contains(location.blockIndex()));
+                || importedBoxes.isImportedAfter(container, version);
     }
 
     private boolean isWrittenAfter(Location location, long version) {
-        return isImportedAfter(location, version)
+        return importedBoxes.isImportedAfter(location, version)
                 || location.streamWithRecordName()
                         .anyMatch(written -> writeVersions.getOrDefault(written, 0L) > version);
     }

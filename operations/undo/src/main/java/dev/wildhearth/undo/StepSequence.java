@@ -11,6 +11,7 @@ import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.PassResults;
 import dev.wildhearth.world.undo.PauseScope;
+import dev.wildhearth.world.undo.ReturnGuard;
 import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoOperation;
 import dev.wildhearth.world.undo.UndoStep;
@@ -74,6 +75,7 @@ final class StepSequence {
                         PauseScope.NONE,
                         true,
                         Optional.empty(),
+                        List.of(),
                         List.of()))
                 .orElseThrow(() -> new UndoException("a worker rejected the abort")));
     }
@@ -89,15 +91,17 @@ final class StepSequence {
     }
 
     /**
-     * Returns the result for each of {@code effects}, which are in the order of their reversal.
+     * Returns the result for each of {@code effects}, which are in the order of their reversal. It omits the last ones if their plan is outdated.
      *
      * @param confirmedPlayerIds see {@link UndoStep}
      * @param hintFinder locates the entities of one step's effects
+     * @param guardFinder returns the guards of one step's effects, or nothing if their plan is outdated
      */
     List<Reversal> revertEffects(
             List<EditEffect> effects,
             Optional<List<Long>> confirmedPlayerIds,
-            Function<List<EditEffect>, List<EntityHint>> hintFinder) {
+            Function<List<EditEffect>, List<EntityHint>> hintFinder,
+            Function<List<EditEffect>, Optional<List<ReturnGuard>>> guardFinder) {
         var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
         int maxEditCount = MAX_EDIT_COUNT;
@@ -107,6 +111,10 @@ final class StepSequence {
                     .stream()
                     .map(results::updateEffect)
                     .toList();
+            Optional<List<ReturnGuard>> guards = guardFinder.apply(stepEffects);
+            if (guards.isEmpty()) {
+                break;
+            }
             var step = new UndoStep(
                     runId,
                     lastStepNumber + 1,
@@ -116,7 +124,8 @@ final class StepSequence {
                     PauseScope.NONE,
                     false,
                     confirmedPlayerIds,
-                    hintFinder.apply(stepEffects));
+                    hintFinder.apply(stepEffects),
+                    guards.get());
             JournalEntry entry = target.runStep(step).orElse(null);
             if (entry == null && stepEffects.size() > 1) {
                 maxEditCount = stepEffects.size() / 2;
@@ -129,7 +138,8 @@ final class StepSequence {
                 results.addResult(effects.get(reversals.size()), reversal);
                 reversals.add(reversal);
             }
-            maxEditCount = MAX_EDIT_COUNT;
+            // A smaller step has fewer guards that busy containers can fail.
+            maxEditCount = stepReversals.isEmpty() ? Math.max(1, stepEffects.size() / 2) : MAX_EDIT_COUNT;
             onProgress.accept(new UndoProgress(UndoProgress.Phase.REVERTING, reversals.size(), effects.size()));
         }
         return reversals;
@@ -157,6 +167,7 @@ final class StepSequence {
                     scope,
                     false,
                     Optional.empty(),
+                    List.of(),
                     List.of()));
             var _ = acceptEntry(entry.orElseGet(this::runEmptyStep));
             if (entry.isPresent()) {

@@ -26,6 +26,12 @@ record TimeBoundaries(History history, AuditQuery query) {
         }
     }
 
+    /** Returns the position of the first record in the range of {@code query}, or {@code Long.MAX_VALUE}. */
+    long findStartPosition() {
+        return findFirstPosition(AuditQuery.ofPositions(query.afterPosition(), history.endPosition())
+                .withTimeRange(query.startMillis(), Long.MAX_VALUE));
+    }
+
     private void requireConsistentClocks(long boundaryMillis) {
         long firstLaterPosition = findFirstPosition(AuditQuery.ofPositions(0, history.endPosition())
                 .withTimeRange(boundaryMillis + TOLERANCE_MILLIS, Long.MAX_VALUE));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
@@ -40,8 +41,14 @@ final class TransferLog {
     private static final Comparator<Transfer> LOCATION_ORDER = Comparator.comparing(
             Transfer::holding, Comparator.comparing(Holding::resourceId).thenComparingInt(Holding::containerKey));
 
-    /** The built-in game's trade offers, which are worth nothing. A gift removes one too. */
-    private static final String TRADE_OFFER_PREFIX = PlayerRecord.CLIENT_DATA_PREFIX + "trade/";
+    /** See {@link TradeOffers}. */
+    static final String TRADE_OFFER_PREFIX = PlayerRecord.CLIENT_DATA_PREFIX + "trade/";
+
+    /** A walk needs only the first withdrawals of a holding, which may have millions. */
+    private static final int FIRST_READ_WITHDRAWAL_COUNT = 1024;
+
+    /** A withdrawal and its index entries occupy about this fraction of a {@link HeapBudget}'s change. */
+    private static final int WITHDRAWALS_PER_CHANGE = 4;
 
     private final History history;
     private final UndoJournal journal;
@@ -52,13 +59,18 @@ final class TransferLog {
 
     private final Map<Holding, List<Transfer>> withdrawalsByHolding = new HashMap<>();
     private final Map<Holding, NavigableMap<Long, EditId>> escrowExchangesByHolding = new HashMap<>();
+    private final Map<Holding, Integer> maxWithdrawalCounts = new HashMap<>();
+    private final HeapBudget budget = HeapBudget.createForLaterChanges();
     private final Map<EditId, List<Transfer>> depositsByEdit = new HashMap<>();
     private final Map<EditId, SlotTotals> slotTotalsByEdit = new HashMap<>();
     private final Map<ResourceId, Map<Integer, Container>> containersByResource = new HashMap<>();
     private final Map<Location, Long> containerReplacementVersions = new HashMap<>();
+    private final ImportedBoxes importedBoxes = new ImportedBoxes();
     private final Map<ResourceId, Long> lostVersions = new HashMap<>();
     private final Set<EditId> dataWriterIds = new HashSet<>();
-    private final Set<EditId> dataPayerIds = new HashSet<>();
+
+    /** By edit: the resources in which it wrote data that may be a payment. */
+    private final Map<EditId, Set<ResourceId>> paymentResourceIds = new HashMap<>();
 
     // The entities that an edit has spawned or removed together with items, such as dropped stacks.
     private final Map<EditId, Set<ResourceId>> spawnedCarrierIds = new HashMap<>();
@@ -102,7 +114,16 @@ final class TransferLog {
         return result;
     }
 
-    /** Returns the withdrawals from {@code holding}, oldest first. */
+    /** Requests further withdrawals from {@code holding} if {@link #listWithdrawals} has omitted some up to {@code version}. */
+    void requestWithdrawals(Holding holding, long version) {
+        List<Transfer> withdrawals = listWithdrawals(holding);
+        if (withdrawals.size() == getMaxWithdrawalCount(holding)
+                && withdrawals.getLast().version() < version) {
+            unreadHoldings.add(holding);
+        }
+    }
+
+    /** Returns the first withdrawals from {@code holding}, oldest first. */
     List<Transfer> listWithdrawals(Holding holding) {
         return getOrRequest(withdrawalsByHolding, holding, unreadHoldings, List.of());
     }
@@ -149,6 +170,15 @@ final class TransferLog {
                 .get(holding.containerKey());
     }
 
+    long countItems(Holding holding) {
+        Container container = findContainer(holding);
+        List<ItemStack> slots = container == null ? List.of() : container.getSlots();
+        return slots.stream()
+                .filter(stack -> !stack.isEmpty() && stack.withCount(1).equals(holding.item()))
+                .mapToLong(ItemStack::count)
+                .sum();
+    }
+
     /** Returns whether the audit trail has all withdrawals from {@code holding} after {@code version}. */
     boolean isComplete(Holding holding, long version) {
         return lostVersions.getOrDefault(holding.resourceId(), 0L) <= version;
@@ -160,13 +190,20 @@ final class TransferLog {
         if (!deposit.holding().resourceId().isPlayer() && !withdrawalsByHolding.containsKey(deposit.holding())) {
             unreadHoldings.add(deposit.holding());
         }
-        return containerReplacementVersions.getOrDefault(deposit.holding().getLocation(), 0L) > deposit.version();
+        Location container = deposit.holding().getLocation();
+        return containerReplacementVersions.getOrDefault(container, 0L) > deposit.version()
+                || importedBoxes.isImportedAfter(container, deposit.version())
+                || (!isComplete(deposit.holding(), deposit.version()) && importedBoxes.mayBeReplaced(container));
     }
 
-    /** Returns false if a rule may account for the deposited items, as in an escrow or a bank. */
-    boolean isClaimable(Transfer deposit) {
-        ResourceId resourceId = deposit.holding().resourceId();
-        return resourceId.isPlayer() || (isInWorld(resourceId) && !dataWriterIds.contains(deposit.editId()));
+    /** Returns false if a rule may account for the items that {@code hop} deposited, as in an escrow or a bank. */
+    boolean isClaimable(Hop hop) {
+        ResourceId resourceId = hop.recipient().resourceId();
+        if (resourceId.isPlayer() || (isInWorld(resourceId) && !dataWriterIds.contains(hop.editId()))) {
+            return true;
+        }
+        Container drop = isDrop(hop) && !isPurchase(hop) ? findContainer(hop.recipient()) : null;
+        return drop != null && drop.getSpec().ownerId() == ContainerSpec.NO_OWNER;
     }
 
     /**
@@ -174,7 +211,7 @@ final class TransferLog {
      * is worth, so a write of any counts as a payment. Containers that are public or have one owner do not pay each other.
      */
     boolean isPurchase(Hop hop) {
-        if (dataPayerIds.contains(hop.editId())
+        if (paysWithData(hop)
                 || excludesHolding(spawnedCarrierIds.get(hop.editId()), hop.recipient())
                 || excludesHolding(removedCarrierIds.get(hop.editId()), hop.sender())) {
             return true;
@@ -192,6 +229,20 @@ final class TransferLog {
                                 .distinct()
                                 .count()
                         > 1;
+    }
+
+    /** A death writes the player's health and the attacker's data, but nobody pays for the loot with those. */
+    private boolean paysWithData(Hop hop) {
+        return paymentResourceIds.getOrDefault(hop.editId(), Set.of()).stream()
+                .anyMatch(id -> !isDrop(hop)
+                        || !(id.isEntity() || id.equals(hop.sender().resourceId())));
+    }
+
+    private boolean isDrop(Hop hop) {
+        return hop.sender().resourceId().isPlayer()
+                && spawnedCarrierIds
+                        .getOrDefault(hop.editId(), Set.of())
+                        .contains(hop.recipient().resourceId());
     }
 
     /** Returns whether {@code recipients} are plain containers that are public or have one owner, like those of a conveyor. */
@@ -235,25 +286,36 @@ final class TransferLog {
     }
 
     private void readWithdrawals() {
-        unreadHoldings.forEach(holding -> withdrawalsByHolding.put(holding, new ArrayList<>()));
-        lostVersions.putAll(history.readChanges(
+        for (Holding holding : unreadHoldings) {
+            if (withdrawalsByHolding.put(holding, new ArrayList<>()) != null) {
+                maxWithdrawalCounts.put(holding, 8 * getMaxWithdrawalCount(holding));
+            }
+        }
+        Map<ResourceId, Long> newLostVersions = history.readChanges(
                 unreadHoldings.stream().map(Holding::resourceId).collect(Collectors.toSet()),
                 startPosition,
-                this::addWithdrawals));
+                this::addWithdrawals);
+        lostVersions.putAll(newLostVersions);
+        importedBoxes.readReceipts(history.clients(), newLostVersions);
     }
 
     private void addWithdrawals(EditId editId, ResourceDelta delta) {
+        importedBoxes.addDelta(delta);
         DeltaEffects.forEachItemChange(delta, (holding, addedCount) -> {
             if (addedCount < 0 && unreadHoldings.contains(holding)) {
-                requireNonNull(withdrawalsByHolding.get(holding))
-                        .add(createTransfer(editId, delta, holding, addedCount));
+                List<Transfer> withdrawals = requireNonNull(withdrawalsByHolding.get(holding));
+                if (withdrawals.size() < getMaxWithdrawalCount(holding)) {
+                    withdrawals.add(createTransfer(editId, delta, holding, addedCount));
+                    budget.addChanges(withdrawals.size() % WITHDRAWALS_PER_CHANGE == 0 ? 1 : 0);
+                }
             }
         });
         if (delta.resourceId().isNamedRecord() || (isInWorld(delta.resourceId()) && writesData(delta))) {
             var totals = new SlotTotals();
             totals.addDelta(delta);
             totals.streamExchangingHoldings()
-                    .filter(unreadHoldings::contains)
+                    .filter(holding -> unreadHoldings.contains(holding)
+                            && listWithdrawals(holding).size() < getMaxWithdrawalCount(holding))
                     .forEach(holding -> escrowExchangesByHolding
                             .computeIfAbsent(holding, _ -> new TreeMap<>())
                             .put(delta.version(), editId));
@@ -261,11 +323,15 @@ final class TransferLog {
         DeltaEffects.computeEffects(delta, Mutation.SetContainer.class::isInstance)
                 .locations()
                 .forEach((location, values) -> {
-                    if ((delta.cause().isImport() || new LocationChange(location, values, false).replacesContainer())
+                    if (new LocationChange(location, values, false).replacesContainer()
                             && journal.keepsLocation(editId, location)) {
                         containerReplacementVersions.put(location, delta.version());
                     }
                 });
+    }
+
+    private int getMaxWithdrawalCount(Holding holding) {
+        return maxWithdrawalCounts.getOrDefault(holding, FIRST_READ_WITHDRAWAL_COUNT);
     }
 
     private void readDeposits() {
@@ -291,14 +357,12 @@ final class TransferLog {
                     .computeIfAbsent(editId, _ -> new HashSet<>())
                     .add(delta.resourceId());
         } else if (streamDataWrites(delta).anyMatch(mutation -> !isTradeOffer(delta.resourceId(), mutation))) {
-            dataPayerIds.add(editId);
+            paymentResourceIds.computeIfAbsent(editId, _ -> new HashSet<>()).add(delta.resourceId());
         }
     }
 
     private static boolean isTradeOffer(ResourceId resourceId, Mutation mutation) {
-        return resourceId.isPlayer()
-                && mutation instanceof Mutation.SetCustomData set
-                && set.key().startsWith(TRADE_OFFER_PREFIX);
+        return mutation instanceof Mutation.SetCustomData set && TradeOffers.isOffer(Location.of(resourceId, set));
     }
 
     /** Carriers are the price of items, unless {@code holding} is in one of them, as for a drop or a pickup. */

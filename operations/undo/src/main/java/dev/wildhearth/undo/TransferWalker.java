@@ -54,9 +54,10 @@ final class TransferWalker {
         if (count <= 0 || path.size() == MAX_HOP_COUNT || !log.isComplete(holder, version)) {
             return 0;
         }
+        long lastVersion = log.findExchangeVersion(holder, version, isIgnored);
         NavigableMap<Long, Transfer> withdrawals = unusedWithdrawals
                 .computeIfAbsent(holder, this::indexWithdrawals)
-                .subMap(version, false, log.findExchangeVersion(holder, version, isIgnored), true);
+                .subMap(version, false, lastVersion, true);
         long remainingCount = count;
         while (remainingCount > 0 && !withdrawals.isEmpty()) {
             Transfer withdrawal = withdrawals.sequencedValues().getFirst();
@@ -68,6 +69,9 @@ final class TransferWalker {
             if (withdrawnCount > 0) {
                 followDeposits(withdrawal, withdrawnCount, path, visitor);
             }
+        }
+        if (remainingCount > 0) {
+            log.requestWithdrawals(holder, lastVersion);
         }
         return count - remainingCount;
     }

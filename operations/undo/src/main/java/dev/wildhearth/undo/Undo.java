@@ -17,21 +17,28 @@ public final class Undo {
 
     /** Returns what {@link #revertEdits} would report if the world stayed as it is, and changes nothing. */
     public UndoReport previewEdits(UndoSelection selection, Consumer<UndoProgress> onProgress) {
-        return new UndoRun(clients, selection, true, Optional.empty(), onProgress).runPasses();
+        return UndoRun.runPreview(clients, selection, onProgress).createReport();
     }
 
     /** Reverts the selected edits that no undo has reverted yet, newest first. A repeated call therefore resumes. */
     public UndoReport revertEdits(UndoSelection selection, Consumer<UndoProgress> onProgress) {
-        return new UndoRun(clients, selection, false, Optional.empty(), onProgress).runPasses();
+        return revertConfirmedEdits(selection, UndoConfirmation.UNLIMITED, onProgress);
     }
 
     /**
-     * Like {@link #revertEdits}, but throws {@link UnconfirmedPlayersException} instead of taking items from a player who
-     * would be missing from {@code confirmedPlayerIds} as a report's {@link UndoReport#debitedPlayerIds}. The undo is then unfinished.
+     * Like {@link #revertEdits}, but throws {@link UnconfirmedPlayersException} instead of taking items that {@code
+     * confirmation} does not allow. The undo is then unfinished.
      */
     public UndoReport revertConfirmedEdits(
+            UndoSelection selection, UndoConfirmation confirmation, Consumer<UndoProgress> onProgress) {
+        return UndoRun.runUndo(clients, selection, confirmation, onProgress).createReport();
+    }
+
+    /** Allows any debit of {@code confirmedPlayerIds}, and none of other players. */
+    public UndoReport revertConfirmedEdits(
             UndoSelection selection, List<Long> confirmedPlayerIds, Consumer<UndoProgress> onProgress) {
-        return new UndoRun(clients, selection, false, Optional.of(confirmedPlayerIds), onProgress).runPasses();
+        return revertConfirmedEdits(
+                selection, new UndoConfirmation(Optional.of(confirmedPlayerIds), Optional.empty()), onProgress);
     }
 
     /** Ends the pauses of all unfinished commands, whose saved steps stay. Returns how many resources were paused. */

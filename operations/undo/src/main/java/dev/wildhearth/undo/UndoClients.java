@@ -32,7 +32,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -124,6 +126,23 @@ public final class UndoClients implements UndoTarget {
 
     long getMonotonicNanos() {
         return callOnLoop(context.loop()::getMonotonicNanos);
+    }
+
+    long getWallClockMillis() {
+        return callOnLoop(context.loop()::getWallClockMillis);
+    }
+
+    /** Requires a completed request, because a command learns the version from a node. */
+    int getClusterVersion() {
+        return callOnLoop(context::getClusterVersion);
+    }
+
+    /** Returns the time of each batch that matches {@code query}, in Unix milliseconds by position. */
+    Map<Long, Long> readBatchTimes(AuditQuery query) {
+        var times = new HashMap<Long, Long>();
+        awaitResult(
+                stores.scanAuditTrail(query, (_, record) -> times.put(record.position(), record.wallClockMillis())));
+        return times;
     }
 
     long drawRunId() {

@@ -30,6 +30,10 @@ final class UndoJournal {
         cancelledTransfers.addClaim(claim);
     }
 
+    void cancelHop(Claim.Hop hop, long count) {
+        cancelledTransfers.addHop(hop, count);
+    }
+
     Collection<Reversal> getReversals() {
         return reversals.values();
     }
@@ -47,6 +51,18 @@ final class UndoJournal {
     /** {@code effect} is of an edit that is not reverted. */
     EditEffect reduceEffect(EditEffect effect) {
         return cancelledTransfers.reduceEffect(effect);
+    }
+
+    /** Returns {@code effect} with only the item changes that remain, also if its edit is reverted in part. */
+    EditEffect computeKeptEffect(EditEffect effect) {
+        return effect.withItems(effect.items().stream()
+                .map(change -> {
+                    long addedCount = change.sumAddedCount();
+                    long keptCount = Math.max(0, computeRemainingCount(effect.id(), change.holding(), addedCount));
+                    return change.subtractCount(addedCount - Long.signum(addedCount) * keptCount);
+                })
+                .filter(change -> change.sumAddedCount() != 0)
+                .toList());
     }
 
     /** Returns the absolute value of the part of {@code addedCount}, an edit's change to {@code holding}, that remains. */

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param newChanges the part of {@code changes} that this command makes
  * @param debitedPlayerIds the players from whose inventories or containers this command takes items, except the selected
  *     players
+ * @param debits what this command takes from those of them to whom the items have moved since, less what it returns to them
  * @param recoveries the items that were taken from holders to which others had moved them
  * @param newRecoveries those of them that this command takes
  * @param purchases the missing items that this command did not take, by the holder that paid for them
@@ -48,6 +49,7 @@ public record UndoReport(
         ChangeCounts changes,
         ChangeCounts newChanges,
         List<Long> debitedPlayerIds,
+        List<Debit> debits,
         List<Recovery> recoveries,
         List<Recovery> newRecoveries,
         List<Recovery> purchases,
@@ -55,6 +57,8 @@ public record UndoReport(
         List<String> stoppedMachines,
         long pausedResourceCount,
         @Nullable String trimmedUntil) {
+    public record Debit(long playerId, int itemType, long itemCount) {}
+
     /** Items that were followed to {@code location}. */
     public record Recovery(String location, int itemType, long uniqueId, long itemCount) {}
 
@@ -68,6 +72,7 @@ public record UndoReport(
             long previouslyRevertedEditCount,
             long cancelledEditCount,
             List<Long> debitedPlayerIds,
+            List<Debit> debits,
             List<Claim> purchases,
             List<Location> stoppedMachines,
             long pausedResourceCount,
@@ -103,6 +108,7 @@ public record UndoReport(
                 sumChanges(reversals),
                 sumChanges(newReversals),
                 debitedPlayerIds,
+                debits,
                 sumRecoveries(reversals, erasedPlayers),
                 sumRecoveries(newReversals, erasedPlayers),
                 sumClaims(purchases.stream(), erasedPlayers),

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.undo.PassPlanner.Pass;
+import dev.wildhearth.undo.TransferWalker.TransferKey;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ErasedPlayers;
 import dev.wildhearth.world.Mutation;
@@ -15,6 +17,7 @@ import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.EntityHint;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.ReturnGuard;
 import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoKeys;
 import dev.wildhearth.world.undo.UndoStep;
@@ -37,25 +40,18 @@ import java.util.stream.Stream;
 
 /**
  * One undo or preview. It pauses the machines and block rules of the affected resources, and repeats passes over the
- * selected edits, newest first, until none reverts anything.
+ * selected edits, newest first, until none reverts anything. If a reversal could harm an older one, previews of the whole
+ * result first find the {@link PlanConstraints}.
  */
 final class UndoRun {
-    /** Each kind runs only if those before it revert nothing more. */
-    private enum Pass {
-        /** Follows only the items that would be missing even if every selected edit were reverted. */
-        WHOLE,
-        /** Also follows items through the selected edits that were skipped. */
-        THROUGH_SKIPPED_EDITS,
-        /** Also reverts divisible edits as far as possible, which is final. */
-        PARTIAL
-    }
-
     /** A chunk leads to the entities that have left it for only 10 s. */
     private static final long MAX_HINT_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final UndoClients clients;
     private final UndoSelection selection;
     private final boolean isPreview;
+
+    private final UndoConfirmation confirmation;
 
     /** See {@link UndoStep}. They include the selected players. */
     private final Optional<List<Long>> confirmedPlayerIds;
@@ -68,18 +64,24 @@ final class UndoRun {
     private final LaterChanges laterChanges;
     private final ErasedPlayers erasedPlayers;
 
+    private final HolderDebits debits = new HolderDebits();
+
+    /** The selected edits, in execution order. */
+    private final List<RecordedEdit> edits = new ArrayList<>();
+
     /** The last result for each selected edit. */
     private final Map<EditId, Reversal> reversals = new LinkedHashMap<>();
 
     /** The edits that no pass has reverted yet, in execution order. */
     private final Map<EditId, RecordedEdit> pendingEdits = new LinkedHashMap<>();
 
-    /** See {@link ItemTracer.Plan}. Each edit has those of its last attempt. */
+    /** See {@link PassPlanner.Plan}. Each edit has those of its last attempt. */
     private final Map<EditId, List<Claim>> purchases = new HashMap<>();
 
     /** The selected edits whose result in {@link #reversals} is an earlier command's. */
     private final Set<EditId> previouslyRevertedIds = new HashSet<>();
 
+    private PlanConstraints constraints;
     private History history;
     private Optional<Long> trimmedUntilMillis = Optional.empty();
     private long previouslyRevertedEditCount;
@@ -91,21 +93,26 @@ final class UndoRun {
     /** See {@link UndoClients#listDisputedPositions}. */
     private long[] disputedPositions = {};
 
-    UndoRun(
+    private UndoRun(
             UndoClients clients,
             UndoSelection selection,
             boolean isPreview,
-            Optional<List<Long>> confirmedPlayerIds,
+            UndoConfirmation confirmation,
+            PlanConstraints constraints,
+            UndoClients.JournalState journalState,
             Consumer<UndoProgress> onProgress) {
         this.clients = clients;
         this.selection = selection;
         this.isPreview = isPreview;
-        this.confirmedPlayerIds = confirmedPlayerIds.map(ids ->
-                Stream.concat(ids.stream(), selection.getPlayerIds().stream()).toList());
+        this.confirmation = confirmation;
+        this.constraints = constraints;
+        confirmedPlayerIds = confirmation
+                .playerIds()
+                .map(ids -> Stream.concat(ids.stream(), selection.getPlayerIds().stream())
+                        .toList());
         this.onProgress = onProgress;
         laterChanges = new LaterChanges(selection, journal);
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
-        UndoClients.JournalState journalState = clients.readJournalState();
         erasedPlayers = journalState.erasedPlayers();
         selection.requireUnerasedPlayers(erasedPlayers);
         history = new History(clients, journalState.position(), this::recordTrimming, onProgress);
@@ -113,8 +120,34 @@ final class UndoRun {
         steps = new StepSequence(target, clients.drawRunId(), journalState.lastEntry(), onProgress);
     }
 
-    UndoReport runPasses() {
-        var edits = new ArrayList<>(EditFinder.findEdits(history, selection));
+    /** Repeats the preview of one log position until the check of its result adds no constraint. */
+    static UndoRun runPreview(UndoClients clients, UndoSelection selection, Consumer<UndoProgress> onProgress) {
+        PlanConstraints constraints = PlanConstraints.NONE;
+        UndoClients.JournalState journalState = clients.readJournalState();
+        while (true) {
+            var run = new UndoRun(
+                    clients, selection, true, UndoConfirmation.UNLIMITED, constraints, journalState, onProgress);
+            run.runPasses();
+            if (run.constraints.equals(constraints)) {
+                return run;
+            }
+            constraints = run.constraints;
+        }
+    }
+
+    static UndoRun runUndo(
+            UndoClients clients,
+            UndoSelection selection,
+            UndoConfirmation confirmation,
+            Consumer<UndoProgress> onProgress) {
+        var run = new UndoRun(
+                clients, selection, false, confirmation, PlanConstraints.NONE, clients.readJournalState(), onProgress);
+        run.runPasses();
+        return run;
+    }
+
+    private void runPasses() {
+        edits.addAll(EditFinder.findEdits(history, selection));
         new TimeBoundaries(history, selection.query()).requireConsistentClocks();
         edits.removeIf(edit -> edit.id().position() > selection.query().endPosition()
                 && !edit.getCause().isMachineStep());
@@ -139,6 +172,9 @@ final class UndoRun {
             // These include the resources that an interrupted command has paused for the same edits.
             steps.resumeResources(listResourceIds(edits), selection.createPauseScope(edits));
         }
+    }
+
+    UndoReport createReport() {
         // These have no result, because nothing of them remains to be reverted.
         long cancelledEditCount =
                 edits.stream().filter(edit -> !reversals.containsKey(edit.id())).count();
@@ -155,6 +191,7 @@ final class UndoRun {
                 steps.getDebitedPlayerIds().stream()
                         .filter(id -> !selection.getPlayerIds().contains(id))
                         .toList(),
+                debits.listDebits(),
                 edits.stream()
                         .map(RecordedEdit::id)
                         .map(reversals::get)
@@ -162,7 +199,7 @@ final class UndoRun {
                         .filter(reversal -> !reversal.conflicts().isEmpty())
                         .flatMap(reversal -> purchases.getOrDefault(reversal.editId(), List.of()).stream())
                         .toList(),
-                listStoppedMachines(edits),
+                listStoppedMachines(),
                 steps.getPausedResourceCount(),
                 trimmedUntilMillis,
                 erasedPlayers);
@@ -178,17 +215,66 @@ final class UndoRun {
         for (RecordedEdit edit : List.copyOf(pendingEdits.values())) {
             laterChanges.findUnrecordedLocation(edit).ifPresent(location -> skipUnrecordedEdit(edit, location));
         }
+        if (pendingEdits.isEmpty()) {
+            return;
+        }
         previouslyRevertedEditCount += pendingEdits.values().stream()
                 .map(laterChanges::computeEffect)
                 .filter(effect ->
                         effect.hasChanges() && !journal.reduceEffect(effect).hasChanges())
                 .count();
+        var planner = new PassPlanner(selection, journal, laterChanges, target, locator, pendingEdits);
+        List<RecordedEdit> recordedEdits = edits.stream()
+                .filter(edit -> pendingEdits.containsKey(edit.id()) || previouslyRevertedIds.contains(edit.id()))
+                .toList();
+        planner.readRelatedEdits(history, recordedEdits);
+        List<EditEffect> effects = planner.listOriginalEffects(recordedEdits);
+        boolean needsCheck = PlanConstraints.needsCheck(effects, planner.getPayments());
+        if (needsCheck && !isPreview) {
+            constraints = previewRemainingEdits().constraints;
+        }
+        skipForbiddenEdits(planner);
+        Set<TransferKey> ownHoldings =
+                needsCheck && isPreview ? planner.listOwnRecordHoldings(history, effects) : Set.of();
         boolean hasProgressed = true;
         while (hasProgressed) {
-            hasProgressed = runPass(Pass.WHOLE, locator)
-                    || runPass(Pass.THROUGH_SKIPPED_EDITS, locator)
-                    || runPass(Pass.PARTIAL, locator);
+            hasProgressed = Stream.of(Pass.values()).anyMatch(pass -> runPass(pass, planner, locator));
         }
+        if (needsCheck && isPreview) {
+            constraints = constraints.addViolations(
+                    effects, reversals, ownHoldings, planner.getPayments(), steps.getDebitedPlayerIds());
+        }
+    }
+
+    private UndoRun previewRemainingEdits() {
+        return runPreview(
+                clients, selection.withLastPosition(edits.getLast().id().position()), _ -> {});
+    }
+
+    /** Skips the edits whose reversal would restore erased data, take paid goods, or violate a constraint. */
+    private void skipForbiddenEdits(PassPlanner planner) {
+        planner.getPayments().keepPayments(constraints.keptPaymentIds());
+        List<EditEffect> effects = planner.listPendingEffects();
+        var erasedValues = ErasedValues.readValues(history.withoutTrimmingReports(), erasedPlayers, effects);
+        for (EditEffect effect : effects) {
+            Optional<Location> erasedLocation = erasedValues.findErasedLocation(effect);
+            if (erasedLocation.isPresent()) {
+                skipEdit(effect.id(), List.of(Conflict.ofLocation(Conflict.Kind.PLAYER_ERASED, erasedLocation.get())));
+            } else if (constraints.skippedIds().contains(effect.id())
+                    || planner.getPayments().isPaidDelivery(effect)) {
+                skipEdit(effect.id(), listUnrepaidParts(effect));
+            }
+        }
+    }
+
+    private static List<Conflict> listUnrepaidParts(EditEffect effect) {
+        return effect.items().isEmpty()
+                ? List.of(Conflict.ofLocation(
+                        Conflict.Kind.NOT_REPAID, effect.locations().getFirst().location()))
+                : effect.listDeposits().stream()
+                        .map(deposit ->
+                                Conflict.ofItems(Conflict.Kind.NOT_REPAID, deposit.holding(), deposit.sumAddedCount()))
+                        .toList();
     }
 
     private void recordTrimming(long untilMillis) {
@@ -256,44 +342,100 @@ final class UndoRun {
     }
 
     private void skipUnrecordedEdit(RecordedEdit edit, Location location) {
-        finishEdit(edit);
-        reversals.put(
-                edit.id(),
-                Reversal.ofSkipped(edit.id(), List.of(Conflict.ofLocation(Conflict.Kind.NOT_RECORDED, location))));
+        skipEdit(edit.id(), List.of(Conflict.ofLocation(Conflict.Kind.NOT_RECORDED, location)));
     }
 
-    /** What remains of {@code edit} becomes a later change for the older edits. */
-    private void finishEdit(RecordedEdit edit) {
-        if (pendingEdits.remove(edit.id()) != null) {
-            edit.deltas().values().forEach(delta -> laterChanges.addDelta(edit.id(), delta));
+    private void skipEdit(EditId editId, List<Conflict> conflicts) {
+        finishEdit(editId);
+        reversals.put(editId, Reversal.ofSkipped(editId, conflicts));
+    }
+
+    /** What remains of the edit becomes a later change for the older edits. */
+    private void finishEdit(EditId editId) {
+        RecordedEdit edit = pendingEdits.remove(editId);
+        if (edit != null) {
+            edit.deltas().values().forEach(delta -> laterChanges.addDelta(editId, delta));
         }
     }
 
-    /** Returns whether the pass reverted anything. */
-    private boolean runPass(Pass pass, EntityLocator locator) {
-        boolean hasProgressed = false;
-        List<EditEffect> effects = planPass(pass, locator).reversed();
+    /** Returns whether the pass reverted anything, or the next plan differs for another reason. */
+    private boolean runPass(Pass pass, PassPlanner planner, EntityLocator locator) {
+        // An edit that changed nothing, or that claims have cancelled, gets no new result.
+        pendingEdits.keySet().forEach(reversals::remove);
+        pendingEdits.keySet().forEach(purchases::remove);
+        List<EditEffect> pendingEffects = planner.listPendingEffects();
+        if (pendingEffects.isEmpty()) {
+            return false;
+        }
+        PassPlanner.Plan plan = planner.planPass(pass, getLatestHistory(), pendingEffects);
+        requireConfirmedDebits(plan);
+        purchases.putAll(plan.purchases());
+        List<EditEffect> effects = plan.effects().reversed();
         locateEntities(listEntityIds(effects), locator);
-        for (Reversal reversal : steps.revertEffects(
-                effects, confirmedPlayerIds, stepEffects -> listEntityHints(stepEffects, locator))) {
-            reversals.put(reversal.editId(), reversal);
+        List<Reversal> results = steps.revertEffects(
+                effects,
+                confirmedPlayerIds,
+                stepEffects -> listEntityHints(stepEffects, locator),
+                stepEffects -> createGuards(planner, plan, stepEffects));
+        boolean hasProgressed = results.size() < effects.size();
+        for (int index = 0; index < results.size(); index++) {
+            EditEffect effect = effects.get(index);
+            Reversal reversal = results.get(index);
+            reversals.put(effect.id(), locator.reportLostEntities(reversal));
             if (reversal.isApplied()) {
                 hasProgressed = true;
                 journal.addReversal(reversal);
-                finishEdit(requireNonNull(pendingEdits.get(reversal.editId())));
+                locator.addReversal(effect, reversal);
+                debits.addReversal(effect, reversal, plan.claimOwnerIds());
+                finishEdit(effect.id());
+            } else {
+                hasProgressed |= planner.recordSkip(effect, reversal);
             }
         }
         return hasProgressed;
+    }
+
+    /** A plan's claims bound what it takes. Only if they exceed the confirmation must a preview show how many it uses. */
+    private void requireConfirmedDebits(PassPlanner.Plan plan) {
+        var plannedDebits = new HolderDebits();
+        plan.effects().forEach(effect -> plannedDebits.addClaims(effect.listClaims(), plan.claimOwnerIds()));
+        if (!listExceedingPlayerIds(plannedDebits).isEmpty()) {
+            List<Long> playerIds = listExceedingPlayerIds(previewRemainingEdits().debits);
+            if (!playerIds.isEmpty()) {
+                throw new UnconfirmedPlayersException(playerIds);
+            }
+        }
+    }
+
+    private List<Long> listExceedingPlayerIds(HolderDebits furtherDebits) {
+        return confirmation.listExceedingPlayerIds(
+                HolderDebits.sumDebits(debits, furtherDebits).listDebits());
+    }
+
+    /** Nobody edits a preview's world. Before its version, a cluster has only the command's own check. */
+    private Optional<List<ReturnGuard>> createGuards(
+            PassPlanner planner, PassPlanner.Plan plan, List<EditEffect> effects) {
+        return isPreview
+                ? Optional.of(List.of())
+                : planner.createGuards(plan, effects, this::getLatestHistory)
+                        .map(guards -> guards.isEmpty() || clients.getClusterVersion() >= ReturnGuard.CLUSTER_VERSION
+                                ? guards
+                                : List.of());
+    }
+
+    /** A preview's history ends at its start. */
+    private History getLatestHistory() {
+        if (!isPreview) {
+            extendHistory();
+        }
+        return history;
     }
 
     private void locateEntities(Set<ResourceId> entityIds, EntityLocator locator) {
         if (entityIds.isEmpty()) {
             return;
         }
-        if (!isPreview) {
-            extendHistory();
-        }
-        locator.locateEntities(history, entityIds);
+        locator.locateEntities(getLatestHistory(), entityIds);
         hintReadNanos = clients.getMonotonicNanos();
     }
 
@@ -313,34 +455,6 @@ final class UndoRun {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Returns the effects in execution order. */
-    private List<EditEffect> planPass(Pass pass, EntityLocator locator) {
-        // An edit that changed nothing, or that claims have cancelled, gets no new result.
-        pendingEdits.keySet().forEach(reversals::remove);
-        pendingEdits.keySet().forEach(purchases::remove);
-        List<EditEffect> effects = pendingEdits.values().stream()
-                .map(edit -> journal.reduceEffect(laterChanges.computeEffect(edit))
-                        .withAllowsPartialReversal(pass == Pass.PARTIAL))
-                .filter(EditEffect::hasChanges)
-                .toList();
-        if (effects.isEmpty() || (pass == Pass.WHOLE && !selection.followsItems())) {
-            return effects;
-        }
-        if (!isPreview) {
-            extendHistory();
-        }
-        var log = new TransferLog(
-                history,
-                journal,
-                target,
-                locator,
-                selection,
-                effects.getFirst().id().position());
-        ItemTracer.Plan plan = ItemTracer.addClaims(log, selection, pendingEdits, effects, pass == Pass.WHOLE);
-        purchases.putAll(plan.purchases());
-        return plan.effects();
-    }
-
     private List<RecordedEdit> findLastMachineSteps() {
         UndoSelection laterEdits = selection.withAfterPosition(history.endPosition());
         extendHistory();
@@ -349,7 +463,7 @@ final class UndoRun {
                 .toList();
     }
 
-    private List<Location> listStoppedMachines(List<RecordedEdit> edits) {
+    private List<Location> listStoppedMachines() {
         Map<ResourceId, List<Location>> locationsByChunk = edits.stream()
                 .flatMap(edit -> selection.findStoppedMachine(edit).stream())
                 .distinct()

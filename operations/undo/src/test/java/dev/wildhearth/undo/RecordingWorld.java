@@ -118,13 +118,20 @@ final class RecordingWorld implements Environment, UndoTarget {
 
     /** Reads no later changes, so only the engine's comparison of values detects them. */
     Reversal revertEdit(RecordedEdit edit, String... keptDataPrefixes) {
-        return steps.revertEffects(List.of(computeEffect(edit, keptDataPrefixes)), Optional.empty(), _ -> List.of())
+        return steps.revertEffects(
+                        List.of(computeEffect(edit, keptDataPrefixes)),
+                        Optional.empty(),
+                        _ -> List.of(),
+                        _ -> Optional.of(List.of()))
                 .getFirst();
     }
 
     List<Reversal> revertEdits(List<RecordedEdit> edits) {
         return steps.revertEffects(
-                edits.stream().map(RecordingWorld::computeEffect).toList(), Optional.empty(), _ -> List.of());
+                edits.stream().map(RecordingWorld::computeEffect).toList(),
+                Optional.empty(),
+                _ -> List.of(),
+                _ -> Optional.of(List.of()));
     }
 
     static EditEffect computeEffect(RecordedEdit edit, String... keptDataPrefixes) {

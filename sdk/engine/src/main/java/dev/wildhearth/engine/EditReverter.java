@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityState;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.RuleValue;
 import dev.wildhearth.world.undo.ChangeCounts;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
@@ -88,27 +90,29 @@ final class EditReverter {
         return debitedPlayerIds;
     }
 
-    /** Returns the record of the author of {@code effect}, if its reversal restores data that may be this player's. */
-    static Optional<ResourceId> findDataAuthor(EditEffect effect) {
-        boolean restoresData = effect.locations().stream()
-                .filter(LocationChange::changesValue)
-                .flatMap(change -> change.values().stream())
-                .anyMatch(value -> switch (value.oldValue()) {
-                    case Mutation.SetCustomData set ->
-                        set.value().length > 0 && !set.key().startsWith(QuotaLedger.KEY_PREFIX);
-                    case Mutation.SetBlockData set -> set.value().length > 0 && !value.isMachineStop();
-                    case Mutation.SetEntityData set -> set.value().length > 0;
-                    default -> false;
-                });
-        return restoresData && effect.authorId() >= 1 && effect.authorId() <= ResourceId.MAX_PLAYER_ID
-                ? Optional.of(ResourceId.ofPlayer(effect.authorId()))
-                : Optional.empty();
+    /** Returns the records of the players whose data the reversal may restore: its author's, and those of its entities' owners. */
+    static Stream<ResourceId> streamDataOwners(EditEffect effect) {
+        return effect.locations().stream()
+                .filter(change ->
+                        change.changesValue() && change.values().stream().anyMatch(EditReverter::restoresData))
+                .flatMap(change -> Stream.concat(
+                        Stream.of(effect.authorId()), change.findRemovedEntity().map(EntityState::ownerId).stream()))
+                .filter(playerId -> playerId >= 1 && playerId <= ResourceId.MAX_PLAYER_ID)
+                .distinct()
+                .map(ResourceId::ofPlayer);
+    }
+
+    private static boolean restoresData(EditEffect.ValueChange value) {
+        return !ErasureEdit.isEngineData(value.oldValue())
+                && RuleValue.findIn(value.oldValue())
+                        .filter(old -> old.bytes().length > 0)
+                        .isPresent();
     }
 
     /** The step holds these records, so the check also covers an erasure that follows the undo's start. */
     private Optional<ResourceId> findErasedPlayer() {
         return Stream.concat(
-                        findDataAuthor(effect).stream(),
+                        streamDataOwners(effect),
                         locationChanges.stream().map(change -> change.location().resourceId()))
                 .filter(id -> id.isPlayer() && ErasureEdit.isTombstone(workingSet.getResource(id, false)))
                 .findFirst();

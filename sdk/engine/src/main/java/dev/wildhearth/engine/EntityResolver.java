@@ -55,6 +55,13 @@ final class EntityResolver {
         return reverter.apply(mapEffect(effect)).map(this::unmapReversal);
     }
 
+    /** Returns nothing if {@code location} is that of an entity which is not found. */
+    Optional<Location> findStoredLocation(Location location) {
+        return !location.resourceId().isEntity() || tryResolveEntity(location.resourceId(), true)
+                ? Optional.of(mapLocation(location, storedLocations))
+                : Optional.empty();
+    }
+
     /** The source of a claim is not {@code isRequired}: the reversal of a newer edit may have removed it. */
     private boolean tryResolveEntity(ResourceId entityId, boolean isRequired) {
         EntityHint hint = hintsById.get(entityId.getEntityId());
@@ -142,8 +149,7 @@ final class EntityResolver {
     }
 
     private static Holding mapHolding(Holding holding, Map<Location, Location> mapping) {
-        Location location = mapLocation(holding.getLocation(), mapping);
-        return new Holding(location.resourceId(), location.blockIndex(), holding.item());
+        return Holding.of(mapLocation(holding.getLocation(), mapping), holding.item());
     }
 
     private static Location mapLocation(Location location, Map<Location, Location> mapping) {

@@ -16,6 +16,7 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.PluginData;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.RuleValue;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.util.ArrayList;
@@ -109,15 +110,14 @@ public final class ErasureEdit {
         return key.startsWith(QuotaLedger.KEY_PREFIX) || key.startsWith(UndoKeys.PREFIX);
     }
 
+    /** Returns whether {@code mutation} writes a quota total or an undo's state, which are not personal data. */
+    static boolean isEngineData(Mutation.Reversible mutation) {
+        return (mutation instanceof Mutation.SetCustomData data && isEngineKey(data.key()))
+                || (mutation instanceof Mutation.SetBlockData blockData && isEngineKey(blockData.key()));
+    }
+
     private static Mutation.Reversible removeValue(Mutation.Reversible inverse) {
-        return switch (inverse) {
-            case Mutation.SetCustomData set
-            when !isEngineKey(set.key()) -> new Mutation.SetCustomData(set.key(), ABSENT);
-            case Mutation.SetBlockData set
-            when !isEngineKey(set.key()) -> new Mutation.SetBlockData(set.blockIndex(), set.key(), ABSENT);
-            case Mutation.SetEntityData set -> new Mutation.SetEntityData(set.entityKey(), set.key(), ABSENT);
-            default -> inverse;
-        };
+        return isEngineData(inverse) ? inverse : RuleValue.removeFrom(inverse);
     }
 
     private PreparedEdit prepareEdit() {

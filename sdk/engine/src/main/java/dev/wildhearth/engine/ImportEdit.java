@@ -62,7 +62,7 @@ public final class ImportEdit {
         if (receipt != null) {
             return;
         }
-        receipt = new ChunkImport.Receipt(runId, chunkImport.countChanges(chunk));
+        receipt = chunkImport.createReceipt(runId, chunk, workingSet.environment.getClusterVersion());
         // This makes the chunk the first changed resource.
         workingSet.applyMutation(chunk, chunkImport.encodeReceipt(receipt));
         removeContainers(workingSet, chunk);

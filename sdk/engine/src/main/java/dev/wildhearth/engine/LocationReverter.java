@@ -180,7 +180,8 @@ final class LocationReverter {
         workingSet.applyMutation(resource, oldValue);
     }
 
-    /** The entity may have made steps since {@code oldValue}, which it must not repeat. Its removal had a version. */
+    /** The entity may have made steps since {@code oldValue}, which it must not repeat. Its removal had a version.
+     * The command advances the spawn tick by its own clock, which may be ahead. */
     private void restoreEntity(Resource chunk, Mutation.SetEntity oldValue) {
         long tick = workingSet.getEntities().getTick();
         workingSet.applyMutation(
@@ -189,6 +190,7 @@ final class LocationReverter {
                         oldValue.entityKey(),
                         oldValue.entity()
                                 .map(entity -> entity.withLastStepTick(Math.max(tick, entity.lastStepTick()))
+                                        .withSpawnTick(Math.min(tick, entity.spawnTick()))
                                         .withVersion(entity.version() + 1))));
         entityCount++;
     }

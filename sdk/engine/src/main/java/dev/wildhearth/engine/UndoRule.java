@@ -5,7 +5,9 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EntityHint;
+import dev.wildhearth.world.undo.Holding;
 import dev.wildhearth.world.undo.JournalEntry;
+import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.PassResults;
 import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoOperation;
@@ -27,7 +29,7 @@ record UndoRule(UndoStep step) {
         step.streamResourceIds().forEach(resourceId -> resources.addResource(resourceId, false));
         step.effects()
                 .forEach(effect ->
-                        EditReverter.findDataAuthor(effect).ifPresent(id -> resources.addResource(id, false)));
+                        EditReverter.streamDataOwners(effect).forEach(id -> resources.addResource(id, false)));
         step.effects().stream()
                 .flatMap(effect -> effect.locations().stream())
                 .filter(LocationReverter::setsBlock)
@@ -47,7 +49,10 @@ record UndoRule(UndoStep step) {
         var reversals = new ArrayList<Reversal>();
         Map<Long, EntityHint> hintsById =
                 step.entityHints().stream().collect(Collectors.toMap(EntityHint::entityId, hint -> hint));
-        for (EditEffect plannedEffect : step.effects()) {
+        boolean mayHaveReturns = step.guards().stream()
+                .anyMatch(guard -> countItems(workingSet, hintsById, guard.sender()) > guard.senderCount()
+                        && countItems(workingSet, hintsById, guard.recipient()) < guard.recipientCount());
+        for (EditEffect plannedEffect : mayHaveReturns ? List.<EditEffect>of() : step.effects()) {
             EditEffect effect = pauses.addRecordedWrites(results.updateEffect(plannedEffect), step.runId());
             Reversal reversal = new EntityResolver(workingSet, hintsById)
                     .revertEffect(effect, storedEffect -> {
@@ -67,6 +72,19 @@ record UndoRule(UndoStep step) {
                 journal,
                 new JournalEntry(step.runId(), step.stepNumber(), reversals, operation, List.copyOf(debitedPlayerIds))
                         .toMutation());
+    }
+
+    private static long countItems(WorkingSet workingSet, Map<Long, EntityHint> hintsById, Holding holding) {
+        Location location = new EntityResolver(workingSet, hintsById)
+                .findStoredLocation(holding.getLocation())
+                .orElse(null);
+        if (location == null) {
+            return 0;
+        }
+        Resource resource = workingSet.getResource(location.resourceId(), false);
+        return resource.getContainer(location.blockIndex()) == null
+                ? 0
+                : new ContainerAccess(workingSet, resource, location.blockIndex()).countItems(holding.item());
     }
 
     private boolean isConfirmed(long playerId) {

@@ -17,6 +17,10 @@ public record EntityState(
         return new EntityState(id, type, ownerId, spawnTick, lastStepTick, version, newMotion);
     }
 
+    public EntityState withSpawnTick(long tick) {
+        return new EntityState(id, type, ownerId, tick, lastStepTick, version, motion);
+    }
+
     public EntityState withLastStepTick(long tick) {
         return new EntityState(id, type, ownerId, spawnTick, tick, version, motion);
     }

@@ -11,7 +11,9 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.RuleValue;
 import dev.wildhearth.world.undo.JournalEntry;
+import dev.wildhearth.world.undo.Location;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,16 +49,20 @@ final class WithheldValues implements AuditScan.Listener {
         }
 
         Stream<DataValue> streamValues(Mutation mutation) {
-            return switch (mutation) {
-                case Mutation.SetCustomData set ->
-                    Stream.of(createValue(delta.resourceId(), NO_BLOCK_INDEX, set.key(), set.value()));
-                case Mutation.SetBlockData set ->
-                    Stream.of(createValue(delta.resourceId(), set.blockIndex(), set.key(), set.value()));
-                case Mutation.SetEntityData set ->
-                    entityIdsByKey.getOrDefault(set.entityKey(), Set.of()).stream()
-                            .map(id -> createValue(ResourceId.ofEntity(id), NO_BLOCK_INDEX, set.key(), set.value()));
-                default -> Stream.empty();
-            };
+            return mutation instanceof Mutation.Reversible write
+                    ? RuleValue.findIn(write).stream().flatMap(value -> streamValues(write, value))
+                    : Stream.empty();
+        }
+
+        private Stream<DataValue> streamValues(Mutation.Reversible write, RuleValue value) {
+            if (write instanceof Mutation.SetEntityData set) {
+                return entityIdsByKey.getOrDefault(set.entityKey(), Set.of()).stream()
+                        .map(id -> createValue(ResourceId.ofEntity(id), NO_BLOCK_INDEX, value));
+            }
+            int blockIndex = write instanceof Mutation.SetCustomData
+                    ? NO_BLOCK_INDEX
+                    : Location.of(delta.resourceId(), write).blockIndex();
+            return Stream.of(createValue(delta.resourceId(), blockIndex, value));
         }
     }
 
@@ -144,7 +150,7 @@ final class WithheldValues implements AuditScan.Listener {
         return Stream.concat(delta.mutations().stream(), delta.decodeInverses().stream());
     }
 
-    private static DataValue createValue(ResourceId resourceId, int blockIndex, String name, byte[] bytes) {
-        return new DataValue(new DataKey(resourceId, blockIndex, name), ByteBuffer.wrap(bytes));
+    private static DataValue createValue(ResourceId resourceId, int blockIndex, RuleValue value) {
+        return new DataValue(new DataKey(resourceId, blockIndex, value.key()), ByteBuffer.wrap(value.bytes()));
     }
 }

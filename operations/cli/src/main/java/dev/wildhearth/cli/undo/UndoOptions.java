@@ -9,6 +9,7 @@ import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.undo.UnconfirmedPlayersException;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoConfirmation;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
@@ -70,32 +71,62 @@ final class UndoOptions {
         try (Cluster cluster = directoryOption.openCluster()) {
             Undo undo = createUndo(cluster);
             var previewFile = PreviewFile.ofSelection(cluster.getDirectory().root(), selection);
-            Optional<List<Long>> confirmedIds = appliesChanges ? previewFile.readPlayerIds() : Optional.empty();
-            if (appliesChanges && confirmedIds.isEmpty()) {
-                printResult(undo.revertEdits(selection, onProgress));
-                return CommandLine.ExitCode.OK;
-            }
-            UndoReport preview = undo.previewEdits(selection, onProgress);
-            if (confirmedIds.isPresent() && confirmedIds.get().containsAll(preview.debitedPlayerIds())) {
-                try {
-                    printResult(undo.revertConfirmedEdits(selection, confirmedIds.get(), onProgress));
-                    previewFile.deleteFile();
-                    return CommandLine.ExitCode.OK;
-                } catch (UnconfirmedPlayersException e) {
-                    printer.printNow(String.valueOf(e.getMessage()));
-                    preview = undo.previewEdits(selection, onProgress);
-                }
-            }
-            previewFile.writePlayerIds(preview.debitedPlayerIds());
-            printResult(preview);
             if (appliesChanges) {
-                printer.printNow(
-                        "Not applied: the undo would take items from players whom its last preview did not name."
-                                + " Check the new preview, and repeat the command to confirm it: player_ids="
-                                + preview.debitedPlayerIds());
+                return applyUndo(undo, selection, previewFile, printer, onProgress);
             }
-            return appliesChanges ? CommandLine.ExitCode.SOFTWARE : CommandLine.ExitCode.OK;
+            printPreview(undo.previewEdits(selection, onProgress), previewFile);
+            if (!format.printsJson) {
+                directoryOption
+                        .getOutput()
+                        .println("This is a preview, and nothing has changed. Add --apply to make these changes.");
+            }
+            return CommandLine.ExitCode.OK;
         }
+    }
+
+    private int applyUndo(
+            Undo undo,
+            UndoSelection selection,
+            PreviewFile previewFile,
+            ThrottledPrinter printer,
+            Consumer<UndoProgress> onProgress)
+            throws IOException {
+        Optional<UndoConfirmation> storedConfirmation = previewFile.readConfirmation();
+        UndoConfirmation confirmation = storedConfirmation.orElse(UndoConfirmation.WITHOUT_PREVIEW);
+        if (storedConfirmation.isPresent() || selection.followsItems()) {
+            UndoReport preview = undo.previewEdits(selection, onProgress);
+            if (!confirmation.allowsReport(preview)) {
+                return requestConfirmation(
+                        "Not applied: the undo would take items from players that no preview has shown.",
+                        preview,
+                        previewFile,
+                        printer);
+            }
+        }
+        try {
+            printResult(undo.revertConfirmedEdits(selection, confirmation, onProgress));
+        } catch (UnconfirmedPlayersException e) {
+            return requestConfirmation(
+                    "Applied in part: %s. Its saved steps and its pause stay.".formatted(e.getMessage()),
+                    undo.previewEdits(selection, onProgress),
+                    previewFile,
+                    printer);
+        }
+        previewFile.deleteFile();
+        return CommandLine.ExitCode.OK;
+    }
+
+    private int requestConfirmation(
+            String reason, UndoReport preview, PreviewFile previewFile, ThrottledPrinter printer) throws IOException {
+        printPreview(preview, previewFile);
+        printer.printNow(reason + " Check the new preview, and repeat the command to confirm it: player_ids="
+                + preview.debitedPlayerIds());
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    private void printPreview(UndoReport preview, PreviewFile previewFile) throws IOException {
+        previewFile.writePreview(preview);
+        printResult(preview);
     }
 
     private void printResult(UndoReport report) throws IOException {
@@ -179,9 +210,6 @@ final class UndoOptions {
             output.printf(
                     "An unfinished undo pauses machines; run it again, or run `undo --abort`: paused_resource_count=%d%n",
                     report.pausedResourceCount());
-        }
-        if (report.isPreview()) {
-            output.println("This is a preview, and nothing has changed. Add --apply to make these changes.");
         }
     }
 

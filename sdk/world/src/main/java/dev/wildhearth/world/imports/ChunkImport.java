@@ -10,7 +10,9 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The part of an import that is in one chunk. It is one edit, which also leaves a {@link Receipt} in the chunk, so it takes
@@ -23,12 +25,38 @@ import java.util.Optional;
 public record ChunkImport(
         String importId, ResourceId chunkId, ChunkBox box, byte[] terrain, List<Mutation.Reversible> contents) {
     public static final int CLUSTER_VERSION = 2;
+    public static final int BOX_CLUSTER_VERSION = 3;
 
     private static final Codec<Receipt> RECEIPT_CODEC = Codecs.derive(Receipt.class);
 
-    /** What an import has changed in a chunk. {@code runId} identifies the command that did it. */
+    /**
+     * What an import has changed in a chunk. It outlasts the import's audit record, so an undo reads the box from it.
+     *
+     * @param runId identifies the command that did it
+     * @param box absent before {@link #BOX_CLUSTER_VERSION}
+     * @param chunkVersion the chunk's version after the import, or 0 without {@code box}
+     */
     @Since(CLUSTER_VERSION)
-    public record Receipt(long runId, ImportCounts counts) {}
+    public record Receipt(
+            long runId,
+            ImportCounts counts,
+            @Since(BOX_CLUSTER_VERSION) Optional<ChunkBox> box,
+            @Since(BOX_CLUSTER_VERSION) long chunkVersion) {}
+
+    /** Returns the receipts of all imports into {@code chunk}, by their keys in the data of block 0. */
+    public static Map<String, Receipt> listReceipts(Chunk chunk) {
+        return chunk.getBlockData().listKeys(0, UndoKeys.IMPORT_PREFIX).stream()
+                .collect(Collectors.toMap(
+                        key -> key,
+                        key -> RECEIPT_CODEC.decode(chunk.getBlockData().getValue(0, key))));
+    }
+
+    /** {@code chunk} is not changed yet. */
+    public Receipt createReceipt(long runId, Chunk chunk, int clusterVersion) {
+        return clusterVersion < BOX_CLUSTER_VERSION
+                ? new Receipt(runId, countChanges(chunk), Optional.empty(), 0)
+                : new Receipt(runId, countChanges(chunk), Optional.of(box), chunk.getVersion() + 1);
+    }
 
     /** Returns the receipt of this import, if {@code chunk} has it. */
     public Optional<Receipt> findReceipt(Chunk chunk) {

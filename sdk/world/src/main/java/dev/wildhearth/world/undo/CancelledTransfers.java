@@ -8,11 +8,13 @@ public final class CancelledTransfers {
     private final Map<EditId, Map<Holding, Long>> addedCountsByEdit = new HashMap<>();
 
     public void addClaim(Claim claim) {
-        for (Claim.Hop hop : claim.path()) {
-            Map<Holding, Long> addedCounts = addedCountsByEdit.computeIfAbsent(hop.editId(), _ -> new HashMap<>());
-            addedCounts.merge(hop.sender(), -claim.count(), Long::sum);
-            addedCounts.merge(hop.recipient(), claim.count(), Long::sum);
-        }
+        claim.path().forEach(hop -> addHop(hop, claim.count()));
+    }
+
+    public void addHop(Claim.Hop hop, long count) {
+        Map<Holding, Long> addedCounts = addedCountsByEdit.computeIfAbsent(hop.editId(), _ -> new HashMap<>());
+        addedCounts.merge(hop.sender(), -count, Long::sum);
+        addedCounts.merge(hop.recipient(), count, Long::sum);
     }
 
     public void removeEdit(EditId editId) {
@@ -26,9 +28,13 @@ public final class CancelledTransfers {
 
     /** Returns {@code effect} without its cancelled parts. */
     public EditEffect reduceEffect(EditEffect effect) {
+        if (!addedCountsByEdit.containsKey(effect.id())) {
+            return effect;
+        }
         return effect.withItems(effect.items().stream()
-                .map(change -> change.subtractCount(getAddedCount(effect.id(), change.holding())))
-                .filter(change -> change.sumAddedCount() != 0)
-                .toList());
+                        .map(change -> change.subtractCount(getAddedCount(effect.id(), change.holding())))
+                        .filter(change -> change.sumAddedCount() != 0)
+                        .toList())
+                .requireCreatedItemsOf(effect);
     }
 }

@@ -76,6 +76,22 @@ public record EditEffect(
                     });
         }
 
+        /** Returns the entity that the edit removed from this location. */
+        public Optional<EntityState> findRemovedEntity() {
+            return values.stream()
+                    .flatMap(value -> value.oldValue() instanceof Mutation.SetEntity set && !value.hasNewValue(set)
+                            ? set.entity().stream()
+                            : Stream.empty())
+                    .findFirst();
+        }
+
+        public boolean spawnsEntity() {
+            return values.stream()
+                    .anyMatch(value -> value.oldValue() instanceof Mutation.SetEntity set
+                            && set.entity().isEmpty()
+                            && !value.hasNewValue(set));
+        }
+
         /** Returns whether the edit created or removed a container, or gave it another owner. */
         public boolean replacesContainer() {
             return values.stream()
@@ -112,7 +128,7 @@ public record EditEffect(
         }
 
         /** {@code addedCount} is between 0 and {@link #sumAddedCount}. */
-        ItemChange subtractCount(long addedCount) {
+        public ItemChange subtractCount(long addedCount) {
             var newSlots = new ArrayList<SlotChange>(slots.size());
             long remainingCount = addedCount;
             for (SlotChange slot : slots) {
@@ -126,6 +142,10 @@ public record EditEffect(
 
     public EditEffect withItems(List<ItemChange> newItems) {
         return new EditEffect(id, authorId, locations, newItems, stoppedMachine, allowsPartialReversal);
+    }
+
+    public EditEffect withLocations(List<LocationChange> newLocations) {
+        return new EditEffect(id, authorId, newLocations, items, stoppedMachine, allowsPartialReversal);
     }
 
     public EditEffect withAllowsPartialReversal(boolean newAllowsPartialReversal) {
@@ -146,6 +166,24 @@ public record EditEffect(
                         : change)
                 .toList();
         return new EditEffect(id, authorId, newLocations, newItems, stoppedMachine, allowsPartialReversal);
+    }
+
+    public List<ItemChange> listDeposits() {
+        return items.stream().filter(change -> change.sumAddedCount() > 0).toList();
+    }
+
+    public List<ItemChange> listWithdrawals() {
+        return items.stream().filter(change -> change.sumAddedCount() < 0).toList();
+    }
+
+    /** Returns this effect, which is derived from {@code original}. Its reversal would duplicate or lose items if that had changed only one side of a transfer. */
+    public EditEffect requireCreatedItemsOf(EditEffect original) {
+        if (!sumCreatedItems().equals(original.sumCreatedItems())) {
+            throw new IllegalStateException(
+                    "a reduced effect creates other items than its edit: editId=%s expected=%s actual=%s"
+                            .formatted(id, original.sumCreatedItems(), sumCreatedItems()));
+        }
+        return this;
     }
 
     public List<Claim> listClaims() {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param confirmedPlayerIds if present, the step stops before an edit whose reversal would take items from a player who is
  *     not among these
  * @param entityHints where to find the entities that {@code effects} and their claims name
+ * @param guards the step reverts nothing if the items of one of these may have returned
  */
 public record UndoStep(
         long runId,
@@ -29,14 +30,25 @@ public record UndoStep(
         PauseScope pauseScope,
         boolean abortsOperation,
         Optional<List<Long>> confirmedPlayerIds,
-        @Since(EntityState.CLUSTER_VERSION) List<EntityHint> entityHints) {
+        @Since(EntityState.CLUSTER_VERSION) List<EntityHint> entityHints,
+        @Since(ReturnGuard.CLUSTER_VERSION) List<ReturnGuard> guards) {
     public UndoStep(
             long runId,
             long stepNumber,
             List<EditEffect> effects,
             List<ResourceId> pausedIds,
             List<ResourceId> resumedIds) {
-        this(runId, stepNumber, effects, pausedIds, resumedIds, PauseScope.NONE, false, Optional.empty(), List.of());
+        this(
+                runId,
+                stepNumber,
+                effects,
+                pausedIds,
+                resumedIds,
+                PauseScope.NONE,
+                false,
+                Optional.empty(),
+                List.of(),
+                List.of());
     }
 
     /** Returns the chunk whose worker should run the step. */

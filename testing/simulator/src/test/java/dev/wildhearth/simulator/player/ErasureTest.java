@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Entity;
 import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.api.Transaction;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
@@ -28,6 +30,8 @@ import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NaturalBlocks;
@@ -43,9 +47,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erases {@link ScriptedWorld#HOLDER_ID}. The erase rule removes that player's entry from a shared record. */
@@ -247,6 +253,54 @@ class ErasureTest {
                 .hasMessageContaining("erased");
         assertThatThrownBy(() -> world.operator.previewEdits(UndoSelection.ofResource(RECORD_ID)))
                 .hasMessageContaining("erased");
+    }
+
+    /** The erase rule cannot find a removed entity, so it cannot clear its keys. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "false, false"})
+    void restoresNoRemovedEntityWithThePlayersData(boolean isOwner, boolean isWriter) {
+        BlockPosition position = ScriptedWorld.createPosition(2);
+        Function<Transaction, Optional<Entity>> findPet =
+                transaction -> transaction.listEntitiesNear(EntityPosition.ofBlock(position), 1).stream()
+                        .findFirst();
+        world.saveEdit(
+                isOwner ? HOLDER_ID : ScriptedWorld.OWNER_ID,
+                transaction -> transaction.spawnEntity(1, EntityPosition.ofBlock(position)));
+        world.saveEdit(
+                isWriter ? HOLDER_ID : ScriptedWorld.OWNER_ID,
+                transaction ->
+                        findPet.apply(transaction).orElseThrow().getData().setValue("name", EMAIL));
+        world.saveEdit(
+                THIEF_ID,
+                transaction ->
+                        transaction.removeEntity(findPet.apply(transaction).orElseThrow()));
+        erasePlayer();
+
+        UndoReport report = world.revertThief();
+
+        assertThat(world.runQuery(findPet).isEmpty()).isEqualTo(isOwner || isWriter);
+        assertThat(report.conflicts())
+                .map(UndoReport.ConflictTotal::kind)
+                .isEqualTo(isOwner || isWriter ? List.of(Conflict.Kind.PLAYER_ERASED) : List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOLDER_ID, THIEF_ID})
+    void restoresNoMachineThatThePlayerConfigured(long removerId) {
+        BlockPosition position = ScriptedWorld.createPosition(2);
+        long installerId = removerId == HOLDER_ID ? THIEF_ID : HOLDER_ID;
+        world.saveEdit(
+                installerId,
+                transaction -> transaction.setMachine(position, ScriptedWorld.createPump(position, position)));
+        world.startSelection();
+        world.saveEdit(removerId, transaction -> transaction.removeMachine(position));
+        erasePlayer();
+
+        UndoReport report = world.operator.revertEdits(world.selectChunk(position));
+
+        assertThat(report.conflicts()).map(UndoReport.ConflictTotal::kind).containsExactly(Conflict.Kind.PLAYER_ERASED);
+        assertThat(((Chunk) world.operator.readResource(position.getChunkId())).getMachines())
+                .isEmpty();
     }
 
     @ParameterizedTest

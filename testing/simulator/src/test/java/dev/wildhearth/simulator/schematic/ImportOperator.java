@@ -20,9 +20,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** An administrator who runs imports on a simulated cluster, each from a new process. */
-record ImportOperator(SimulatedCluster cluster) {
+public record ImportOperator(SimulatedCluster cluster) {
     /** {@code blockTypes} maps a block index to its type in every chunk. */
-    static ImportPlan createPlan(
+    public static ImportPlan createPlan(
             String importId,
             BlockPosition min,
             BlockPosition max,
@@ -47,7 +47,7 @@ record ImportOperator(SimulatedCluster cluster) {
         return ChunkSender.sendChunks(cluster.startClientHost(), plan, Integer.MAX_VALUE, _ -> {});
     }
 
-    ImportProgress runImport(ImportPlan plan) {
+    public ImportProgress runImport(ImportPlan plan) {
         CompletableFuture<ImportProgress> result = startImport(plan);
         cluster.getSimulation().waitUntil(result::isDone, Duration.ofMinutes(5));
         return result.join();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.undo.UnconfirmedPlayersException;
 import dev.wildhearth.undo.Undo;
+import dev.wildhearth.undo.UndoConfirmation;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
@@ -56,6 +57,39 @@ class UndoConfirmationTest {
                 .isEqualTo(16);
         assertThat(previewDebitedPlayers()).containsExactly(HOLDER_ID);
         assertThat(revertThief(List.of(HOLDER_ID)).pausedResourceCount()).isZero();
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(16);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsBeforeTakingMoreThanThePreviewShowed(boolean hasPreview) {
+        Undo undo = world.operator.undo;
+        UndoSelection selection = world.selectPlayer(THIEF_ID);
+        world.giveGold(THIEF_ID, HOLDER_ID, 1);
+        UndoConfirmation confirmation = hasPreview
+                ? UndoConfirmation.ofPreview(undo.previewEdits(selection, _ -> {}))
+                : UndoConfirmation.WITHOUT_PREVIEW;
+        world.giveGold(THIEF_ID, HOLDER_ID, 15);
+
+        assertThatThrownBy(() -> undo.revertConfirmedEdits(selection, confirmation, _ -> {}))
+                .isInstanceOf(UnconfirmedPlayersException.class);
+
+        assertThat(world.countItems(HOLDER_ID, GOLD)).isEqualTo(16);
+        UndoReport preview = undo.previewEdits(selection, _ -> {});
+        assertThat(preview.debits()).containsExactly(new UndoReport.Debit(HOLDER_ID, GOLD, 16));
+        assertThat(confirmation.allowsReport(preview)).isFalse();
+        undo.revertConfirmedEdits(selection, UndoConfirmation.ofPreview(preview), _ -> {});
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(16);
+    }
+
+    @Test
+    void needsNoPreviewToTakeWhatTheUndoItselfReturnsToAHolder() {
+        world.giveGold(THIEF_ID, HOLDER_ID, 16);
+        world.giveGold(HOLDER_ID, THIEF_ID, 16);
+
+        world.operator.undo.revertConfirmedEdits(
+                world.selectPlayer(THIEF_ID), UndoConfirmation.WITHOUT_PREVIEW, _ -> {});
+
         assertThat(world.countItems(chest, GOLD)).isEqualTo(16);
     }
 

@@ -19,13 +19,17 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.schematic.ImportOperator;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoClients;
 import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -69,6 +73,83 @@ class UndoCoverageTest {
                     .map(UndoReport.ConflictTotal::kind)
                     .containsExactly(Conflict.Kind.NOT_RECORDED);
             assertThat(report.trimmedUntil()).isNotNull();
+        }
+    }
+
+    @Test
+    void keepsAnImportWhoseRecordIsDeleted() {
+        try (var world = new ScriptedWorld(createSettings())) {
+            BlockPosition chest = world.createChest(5, GOLD, 0);
+            BlockPosition outerWall = createPosition(9);
+            world.grantItems(THIEF_ID, GOLD, 20);
+            world.saveEdit(
+                    OWNER_ID,
+                    transaction -> List.of(WALL, outerWall).forEach(position -> transaction.setBlock(position, STONE)));
+            world.saveEdit(
+                    THIEF_ID,
+                    transaction -> List.of(WALL, outerWall).forEach(position -> transaction.setBlock(position, AIR)));
+            world.depositItems(THIEF_ID, chest, GOLD, 20);
+            int key = chest.getBlockIndex();
+            new ImportOperator(world.cluster.servers)
+                    .runImport(ImportOperator.createPlan(
+                            "town",
+                            chest,
+                            WALL,
+                            _ -> AIR,
+                            _ -> List.of(
+                                    new Mutation.SetContainer(
+                                            key, Optional.of(new ContainerSpec(4, 64, ContainerSpec.NO_OWNER))),
+                                    new Mutation.SetSlot(key, 0, ItemStack.of(GOLD, 50)))));
+            evictMachineSteps(world);
+
+            assertThat(world.revertThief().trimmedUntil()).isNotNull();
+
+            assertThat(world.readBlocks(List.of(WALL, outerWall))).containsExactly(AIR, STONE);
+            assertThat(world.countItems(chest, GOLD)).isEqualTo(50);
+        }
+    }
+
+    /** The theft follows the push if {@code isPushedFirst}, so the selected range then has no motion. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsACartWhoseCrossingsAreDeleted(boolean isPushedFirst) {
+        try (var world = new ScriptedWorld(createSettings())) {
+            var actions = new DropActions(world);
+            BlockPosition start = DropActions.POSITION;
+            long cartId = actions.buildCart(OWNER_ID, start);
+            long otherCartId = actions.buildCart(OWNER_ID, start);
+            BlockPosition end = createPosition(isPushedFirst ? 60 : 200);
+            Runnable push = () -> world.saveEdit(
+                    OWNER_ID,
+                    transaction -> transaction.getEntity(cartId, start).moveTo(EntityPosition.ofBlock(end), 200));
+            world.saveEdit(
+                    ADMIN_ID,
+                    transaction -> ScriptedWorld.createItems(
+                            transaction, transaction.getEntity(cartId, start).getContainer(), GOLD, 40));
+            if (isPushedFirst) {
+                push.run();
+            }
+            world.saveEdit(
+                    THIEF_ID,
+                    transaction -> transaction
+                            .getEntity(cartId, start)
+                            .getContainer()
+                            .moveItems(ItemStack.of(GOLD, 40), transaction.getActorInventory()));
+            if (!isPushedFirst) {
+                push.run();
+            }
+            world.cluster.runMillis(25_000);
+            // A departure removes the older ones of its chunk.
+            world.saveEdit(
+                    OWNER_ID,
+                    transaction -> transaction
+                            .getEntity(otherCartId, start)
+                            .teleportTo(EntityPosition.ofBlock(createPosition(20))));
+            evictMachineSteps(world);
+
+            assertThat(world.revertThief().conflicts()).isEmpty();
+
+            assertThat(world.countItems(THIEF_ID, GOLD)).isZero();
         }
     }
 

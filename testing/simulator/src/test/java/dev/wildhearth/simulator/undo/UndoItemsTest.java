@@ -114,6 +114,31 @@ class UndoItemsTest {
         assertThat(report.conflicts()).isEmpty();
     }
 
+    /** The first read of a holding's withdrawals ends before the one that moved the stolen items. */
+    @Test
+    void followsItemsPastMoreWithdrawalsThanOneReadKeeps() {
+        BlockPosition thirdChest = world.createChest(8, GOLD, 100);
+        BlockPosition stoneChest = world.createChest(10, STONE, 1);
+        world.withdrawItems(THIEF_ID, stoneChest, STONE, 1);
+        world.saveEdit(OWNER_ID, transaction -> {
+            transaction.setMachine(otherChest, ScriptedWorld.createPump(otherChest, thirdChest));
+            transaction.setMachine(thirdChest, ScriptedWorld.createPump(thirdChest, otherChest));
+        });
+        world.cluster.runMillis(55_000);
+        world.saveEdit(OWNER_ID, transaction -> List.of(otherChest, thirdChest).forEach(transaction::removeMachine));
+        int count = (int) world.countItems(thirdChest, GOLD);
+        world.saveEdit(
+                THIEF_ID,
+                transaction -> transaction
+                        .getContainer(chest)
+                        .moveItems(ItemStack.of(GOLD, 20), transaction.getContainer(thirdChest)));
+        world.withdrawItems(HOLDER_ID, thirdChest, GOLD, count + 20);
+
+        world.revertThief();
+
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
     @Test
     void followsNoTransferThatPrecedesTheTheft() {
         world.grantItems(THIEF_ID, GOLD, 50);
@@ -295,6 +320,22 @@ class UndoItemsTest {
 
         world.revertThief();
 
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void followsAStolenPriceThatTheSellerHasWithdrawnAndReturnsTheGoods(int ownCount) {
+        BlockPosition stoneChest = world.createChest(8, STONE, 5 - ownCount);
+        world.grantItems(THIEF_ID, STONE, ownCount);
+        world.withdrawItems(THIEF_ID, stoneChest, STONE, 5 - ownCount);
+        buyGold(THIEF_ID);
+        world.withdrawItems(OWNER_ID, chest, STONE, 5);
+
+        assertThat(world.revertThief().purchases()).isEmpty();
+
+        assertThat(world.countItems(stoneChest, STONE)).isEqualTo(5 - ownCount);
+        assertThat(world.countItems(OWNER_ID, STONE)).isEqualTo(ownCount);
         assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
     }
 

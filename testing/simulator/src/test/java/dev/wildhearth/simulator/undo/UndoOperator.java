@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -61,6 +62,21 @@ public final class UndoOperator {
             }
         };
         return undo.revertEdits(selection, progress -> hasBegun.compareAndSet(false, progress.phase() == phase));
+    }
+
+    /** Runs {@code action} once, when the command has waited for {@code waitCount} results. */
+    public UndoReport revertEditsAround(UndoSelection selection, int waitCount, Runnable action) {
+        var remainingCount = new AtomicInteger(waitCount);
+        beforeWait = () -> {
+            if (remainingCount.getAndDecrement() == 0) {
+                action.run();
+            }
+        };
+        try {
+            return revertEdits(selection);
+        } finally {
+            beforeWait = () -> {};
+        }
     }
 
     public UndoReport previewEdits(UndoSelection selection) {

@@ -13,6 +13,7 @@ import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.undo.RandomEconomy.Operation;
 import dev.wildhearth.simulator.undo.RandomEconomy.State;
+import dev.wildhearth.undo.UndoConfirmation;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.ResourceId;
@@ -125,7 +126,8 @@ class UndoPropertyTest {
         long totalValue = economy.readState().getTotalValue();
         UndoReport preview = world.operator.undo.previewEdits(selection, _ -> {});
 
-        UndoReport report = world.operator.undo.revertConfirmedEdits(selection, preview.debitedPlayerIds(), _ -> {});
+        UndoReport report =
+                world.operator.undo.revertConfirmedEdits(selection, UndoConfirmation.ofPreview(preview), _ -> {});
 
         State state = economy.readState();
         assertThat(state.getTotalValue()).as("total value").isEqualTo(totalValue);

@@ -1,0 +1,156 @@
+package dev.wildhearth.simulator.undo;
+
+import static dev.wildhearth.simulator.ScriptedWorld.CUSTOMER_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.GOLD;
+import static dev.wildhearth.simulator.ScriptedWorld.HOLDER_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.STONE;
+import static dev.wildhearth.simulator.ScriptedWorld.THIEF_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.simulator.ScriptedWorld;
+import dev.wildhearth.undo.UndoReport;
+import dev.wildhearth.undo.UndoSelection;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.ResourceId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Undos of transfers that another edit has returned or paid for. */
+class UndoOppositeTransfersTest {
+    private static final String OFFER_KEY = "client/trade/" + THIEF_ID;
+
+    @AutoClose
+    private final ScriptedWorld world = new ScriptedWorld();
+
+    private final BlockPosition chest = world.createChest(4, GOLD, 60);
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 40})
+    void repaysNoDepositThatWasWithdrawnAfterTheRange(int withdrawnCount) {
+        world.grantItems(THIEF_ID, GOLD, 40);
+        world.depositItems(THIEF_ID, chest, GOLD, 40);
+        UndoSelection selection = world.selectPlayer(THIEF_ID).withEndPosition(world.fetchLogPosition());
+        world.withdrawItems(THIEF_ID, chest, GOLD, withdrawnCount);
+
+        world.operator.revertEdits(selection);
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+
+        world.revertThief();
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    /** The withdrawal precedes each request of the command in turn, up to the one that reverts the deposit. */
+    @Test
+    void repaysNoDepositThatIsWithdrawnWhileTheCommandRuns() {
+        world.grantItems(HOLDER_ID, GOLD, 40);
+        boolean hasWithdrawn = true;
+        int waitCount = 0;
+        while (hasWithdrawn) {
+            world.startSelection();
+            world.depositItems(HOLDER_ID, chest, GOLD, 40);
+            var results = new ArrayList<Boolean>();
+            world.operator.revertEditsAround(
+                    world.selectChunk(chest),
+                    waitCount++,
+                    () -> results.add(world.tryEdit(HOLDER_ID, transaction -> {
+                        if (transaction.getContainer(chest).countItems(ItemStack.of(GOLD, 1)) == 60) {
+                            throw new RejectionException("the deposit is reverted");
+                        }
+                        transaction
+                                .getContainer(chest)
+                                .moveItems(ItemStack.of(GOLD, 40), transaction.getActorInventory());
+                    })));
+            hasWithdrawn = results.contains(true);
+
+            assertThat(world.countItems(chest, GOLD))
+                    .as("waitCount=%d", waitCount)
+                    .isEqualTo(60);
+        }
+        assertThat(waitCount).isGreaterThan(10);
+    }
+
+    @Test
+    void revertsATradeWhosePartnerHasMadeAnotherOffer() {
+        world.grantItems(CUSTOMER_ID, STONE, 1);
+        world.withdrawItems(THIEF_ID, chest, GOLD, 30);
+        writeOffer(1);
+        world.saveEdit(THIEF_ID, transaction -> {
+            transaction.getPlayerData(CUSTOMER_ID).removeValue(OFFER_KEY);
+            transaction.getActorInventory().moveItems(ItemStack.of(GOLD, 30), transaction.getInventory(CUSTOMER_ID));
+            transaction.getInventory(CUSTOMER_ID).moveItems(ItemStack.of(STONE, 1), transaction.getActorInventory());
+        });
+        writeOffer(2);
+
+        world.revertThief();
+
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+        assertThat(world.countItems(CUSTOMER_ID, STONE)).isEqualTo(1);
+        assertThat(world.<byte[]>runQuery(
+                        transaction -> transaction.getPlayerData(CUSTOMER_ID).getValue(OFFER_KEY)))
+                .containsExactly(2);
+    }
+
+    /** The buyer must end with either the goods or the price. */
+    @ParameterizedTest
+    @CsvSource({
+        "false, false, false, false",
+        "false, false, false, true",
+        "false, true, false, false",
+        "true, false, false, false",
+        "true, false, true, false",
+        "true, true, true, false"
+    })
+    void buyerWhoPaidInASeparateEditKeepsTheGoodsUnlessRepaid(
+            boolean isPaymentSelected, boolean isDeliverySelected, boolean isPriceSpent, boolean isPrepaid) {
+        world.grantItems(CUSTOMER_ID, STONE, 5);
+        world.startSelection();
+        Runnable payment = () -> moveItems(isPaymentSelected ? THIEF_ID : CUSTOMER_ID, CUSTOMER_ID, THIEF_ID, STONE, 5);
+        if (isPrepaid) {
+            payment.run();
+        }
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        moveItems(isDeliverySelected ? THIEF_ID : CUSTOMER_ID, THIEF_ID, CUSTOMER_ID, GOLD, 20);
+        if (!isPrepaid) {
+            payment.run();
+        }
+        if (isPriceSpent) {
+            world.consumeItems(THIEF_ID, STONE, 5);
+        }
+
+        UndoReport report = world.revertThief();
+
+        boolean isRepaid = isPaymentSelected && !isPriceSpent;
+        assertThat(List.of(world.countItems(CUSTOMER_ID, GOLD), world.countItems(CUSTOMER_ID, STONE)))
+                .isEqualTo(isRepaid ? List.of(0L, 5L) : List.of(20L, 0L));
+        assertThat(report.purchases())
+                .map(UndoReport.Recovery::location)
+                .isEqualTo(
+                        isRepaid
+                                ? List.of()
+                                : List.of(ResourceId.ofPlayer(CUSTOMER_ID).toString()));
+
+        world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(true));
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    private void moveItems(long authorId, long senderId, long recipientId, int type, int count) {
+        world.saveEdit(
+                authorId,
+                transaction -> transaction
+                        .getInventory(senderId)
+                        .moveItems(ItemStack.of(type, count), transaction.getInventory(recipientId)));
+    }
+
+    private void writeOffer(int value) {
+        world.saveEdit(
+                CUSTOMER_ID,
+                transaction -> transaction.getPlayerData(CUSTOMER_ID).setValue(OFFER_KEY, new byte[] {(byte) value}));
+    }
+}
