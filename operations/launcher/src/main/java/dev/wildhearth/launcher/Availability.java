@@ -103,9 +103,7 @@ final class Availability {
             GroupAvailability group = getGroup(role);
             List<NodeId> replicas =
                     group.getVoters().stream().filter(stoppedNodes::contains).toList();
-            if (!replicas.isEmpty()
-                    && group.judgeCommits(Set.of()) != Verdict.NO
-                    && group.judgeCommits(stoppedNodes) != Verdict.YES) {
+            if (!replicas.isEmpty() && !group.hasLostMajority() && group.judgeCommits(stoppedNodes) != Verdict.YES) {
                 String defects = group.describeDefects();
                 reasons.add("role=%s ids=%s zones=%s %s"
                         .formatted(
@@ -127,7 +125,7 @@ final class Availability {
     }
 
     /**
-     * Describes the partitions that may be readable now, and are not known to be readable without {@code stoppedNodes}.
+     * Describes the partitions that may be readable now or once a failing store recovers, and are not known to be readable without {@code stoppedNodes}.
      * A partition with one copy is left out, because its store could never be stopped.
      */
     Optional<String> describeBrokenPartitions(Set<NodeId> stoppedNodes) {
@@ -135,7 +133,9 @@ final class Availability {
                 .streamPartitions()
                 .filter(partition -> partitions.getStores(partition).size() > 1
                         && !Collections.disjoint(partitions.getStores(partition), stoppedNodes)
-                        && partitions.judgeReads(partition, Set.of()) != Verdict.NO
+                        && (partitions.judgeReads(partition, Set.of()) != Verdict.NO
+                                || partitions.getStores(partition).stream()
+                                        .anyMatch(store -> !stoppedNodes.contains(store) && statuses.isFailing(store)))
                         && partitions.judgeReads(partition, stoppedNodes) != Verdict.YES)
                 .boxed()
                 .toList();

@@ -90,7 +90,7 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         Availability availability = createAvailability();
         var obstacles = new ArrayList<>(availability.listBrokenQuorums(stoppedNodes));
         if (Quorums.REPLICA_ROLES.stream()
-                .noneMatch(role -> availability.getGroup(role).judgeCommits(Set.of()) == Verdict.NO)) {
+                .noneMatch(role -> availability.getGroup(role).hasLostMajority())) {
             availability.describeBrokenPartitions(stoppedNodes).ifPresent(obstacles::add);
         }
         return obstacles;

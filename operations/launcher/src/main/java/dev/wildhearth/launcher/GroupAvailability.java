@@ -47,6 +47,19 @@ final class GroupAvailability {
         return verdict == Verdict.UNKNOWN && reportsOutage() ? Verdict.NO : verdict;
     }
 
+    /**
+     * Returns whether the group has lost its majority until an operator acts. A majority that runs and has rejoined may
+     * commit again at any time, such as after an election on a starved machine.
+     */
+    boolean hasLostMajority() {
+        Stream<Verdict> runningVoters = voters.stream()
+                .map(voter -> Verdict.of(
+                        statuses.judgeServing(voter) == Verdict.UNKNOWN
+                                ? statuses.isConnected(voter)
+                                : statuses.judgeServing(voter) == Verdict.YES || statuses.isFailing(voter)));
+        return judgeCommits(Set.of()) == Verdict.NO && judgeMajority(runningVoters) == Verdict.NO;
+    }
+
     /** Returns whether {@code worker} has the connections that it needs to the current leader and its group. */
     Verdict judgeWorker(NodeId worker) {
         return leader.map(status -> judgeClient(worker, status.id(), Set.of())).orElse(Verdict.UNKNOWN);

@@ -39,6 +39,12 @@ final class StatusIndex {
                 .orElse(Verdict.UNKNOWN);
     }
 
+    boolean isFailing(NodeId nodeId) {
+        return findStatus(nodeId)
+                .filter(status -> status.state() == NodeStatus.State.FAILING)
+                .isPresent();
+    }
+
     /** Returns whether {@code reporter} has a connection with {@code peer}. A node of release 0.5.0 is assumed to. */
     Verdict judgeLink(NodeId reporter, NodeId peer) {
         return findStatus(reporter)

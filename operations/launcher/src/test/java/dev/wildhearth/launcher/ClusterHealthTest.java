@@ -117,6 +117,23 @@ class ClusterHealthTest {
         assertThat(observeHealth().listBrokenQuorums(getHostNodes("local-2"))).isEmpty();
     }
 
+    /** On a starved machine, the election after a leader's stop can outlast the timeout of a replica's problem. */
+    @Test
+    void keepsRunningMajorityThatDoesNotCommitYet() {
+        statesById.putAll(Map.of(
+                "lock-0",
+                NodeStatus.State.DOWN,
+                "lock-1",
+                NodeStatus.State.FAILING,
+                "lock-2",
+                NodeStatus.State.FAILING));
+
+        assertThat(observeHealth().listStopObstacles(getHostNodes("local-2")))
+                .singleElement()
+                .asString()
+                .contains("role=lock");
+    }
+
     @Test
     void ignoresAddedReplicasThatDoNotVoteYet() {
         config = new ClusterSpec(5, 3, 2, 2, 3, 7000, false, Map.of()).createConfig(Path.of("cluster.yaml"));
