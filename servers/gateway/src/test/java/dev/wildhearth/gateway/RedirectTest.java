@@ -13,7 +13,6 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.SlowNodes;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
@@ -163,13 +162,17 @@ class RedirectTest {
         assertThat(client.received.getDisconnect().getIsPaced()).isTrue();
     }
 
-    @Test
-    @KnownBug(id = "operator-27", failure = "redirect address")
-    void stoppingGatewayRedirectsToGatewayThatIsStillFilling() {
+    @ParameterizedTest
+    @CsvSource({"AVAILABLE, false", "CONGESTED, false", "AVAILABLE, true"})
+    void stoppingGatewayRedirectsToGatewayThatIsStillFilling(GatewayPlan.Capacity capacity, boolean isSlow) {
         setShares(
                 new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, AVAILABLE),
-                new GatewayPlan.Share(SECOND_GATEWAY, 0, false, AVAILABLE));
+                new GatewayPlan.Share(SECOND_GATEWAY, 0, false, capacity));
         TestClient client = createRedirectableClient("1", 0).logIn(0);
+        if (isSlow) {
+            var verdict = new SlowNodes.Verdict(SECOND_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 75_000, 7000);
+            fixture.simulation.getNode(FIRST_GATEWAY).getContext().slowNodes().replaceVerdicts(List.of(verdict));
+        }
 
         fixture.gateways.get(0).stop(() -> {});
         fixture.runMillis(1000);

@@ -59,9 +59,19 @@ public final class GatewayTable {
 
     /** Returns an eligible gateway whose share includes the player. Neighbors get the same one, except in a crowd. */
     public Optional<NodeId> findSubstitute(int slot, long playerId, Predicate<NodeId> isEligible) {
+        return findAnyGateway(
+                slot,
+                playerId,
+                gateway -> Shares.computePiece(playerId)
+                                < sharesByIndex.get(gateway.index()).share()
+                        && isEligible.test(gateway));
+    }
+
+    /** Like {@link #findSubstitute}, among all serving gateways, whatever their shares. */
+    public Optional<NodeId> findAnyGateway(int slot, long playerId, Predicate<NodeId> isEligible) {
         return shares.stream()
-                .filter(share -> Shares.computePiece(playerId) < share.share() && isEligible.test(share.gateway()))
                 .map(GatewayPlan.Share::gateway)
+                .filter(isEligible)
                 .max(rankGateways(crowdGatewaysBySlot.containsKey(slot) ? playerId : slot));
     }
 

@@ -58,7 +58,10 @@ final class GatewaySelector {
         return findTarget(slot, playerId, GatewayPlan.Capacity::acceptsMoves);
     }
 
-    /** Returns another gateway for a player of this one, which is stopping. A congested one is the last choice. */
+    /**
+     * Returns another gateway for a player of this one, which is stopping. A congested one, one whose share excludes the
+     * player and a slow one are the last choices, because a disconnected player would go there too.
+     */
     Optional<NodeId> findDrainTarget(int slot, long playerId) {
         GatewayTable gateways = placement.getGateways();
         Predicate<NodeId> isUncongested = gateway -> isPeerUsable(gateway)
@@ -66,7 +69,9 @@ final class GatewaySelector {
                         .contains(gateways.getCapacity(gateway));
         return findMoveTarget(slot, playerId)
                 .or(() -> gateways.findSubstitute(slot, playerId, isUncongested))
-                .or(() -> gateways.findSubstitute(slot, playerId, this::isPeerUsable));
+                .or(() -> gateways.findSubstitute(slot, playerId, this::isPeerUsable))
+                .or(() -> gateways.findAnyGateway(slot, playerId, this::isPeerUsable))
+                .or(() -> gateways.findAnyGateway(slot, playerId, gateway -> !gateway.equals(nodeId)));
     }
 
     private boolean isPeerUsable(NodeId gateway) {
