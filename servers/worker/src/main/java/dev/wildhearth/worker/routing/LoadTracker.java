@@ -37,12 +37,19 @@ public final class LoadTracker {
         return 1 + mutationCount / MUTATIONS_PER_EDIT_COST;
     }
 
-    /** Only the worker's total is weighted by mutations, so that one large edit does not make its area hot. */
-    public void recordEdit(ResourceId anchorChunk, ResourceSet resources, int mutationCount) {
+    /**
+     * Only the worker's total is weighted by mutations, so that one large edit does not make its area hot. A client chooses
+     * the anchor, and can name any chunks in an edit that is rejected. So an edit links areas only if it {@code isApplied},
+     * and has used a chunk in the anchor's area or next to it.
+     */
+    public void recordEdit(ResourceId anchorChunk, ResourceSet resources, int mutationCount, boolean isApplied) {
         AreaId anchorArea = AreaId.ofChunk(anchorChunk);
         int resourceCost = resources.size() / RESOURCES_PER_EDIT_COST;
         editCount += computeCost(mutationCount) + resourceCost;
         editCountsByArea.addTo(anchorArea.mortonCode(), 1 + resourceCost);
+        if (!isApplied || !usesChunkNear(resources, anchorArea)) {
+            return;
+        }
         AreaId previousArea = anchorArea;
         for (int index = 0;
                 index < resources.size() && resources.getResourceId(index).isChunk();
@@ -100,6 +107,18 @@ public final class LoadTracker {
         pairs.clear();
         editCount = 0;
         return report;
+    }
+
+    private static boolean usesChunkNear(ResourceSet resources, AreaId anchorArea) {
+        for (int index = 0;
+                index < resources.size() && resources.getResourceId(index).isChunk();
+                index++) {
+            AreaId area = AreaId.ofChunk(resources.getResourceId(index));
+            if (area.equals(anchorArea) || area.isAdjacentTo(anchorArea)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void recordLink(AreaPair pair) {

@@ -89,7 +89,8 @@ public final class RuleRunner implements Environment {
             load.recordEdit(
                     anchorChunk,
                     edit.getResources(),
-                    result instanceof ExecutionResult.Applied applied ? applied.countMutations() : 0);
+                    result instanceof ExecutionResult.Applied applied ? applied.countMutations() : 0,
+                    result instanceof ExecutionResult.Applied);
         }
         return result;
     }

@@ -7,8 +7,8 @@ import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.engine.RuleRegistry;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -24,11 +24,28 @@ class LoadTrackerTest {
     private final LoadTracker tracker = new LoadTracker();
 
     @Test
-    @KnownBug(id = "access-17", failure = "links")
     void linksNoAreaToDistantAnchor() {
-        tracker.recordEdit(createChunkId(10), resources, 1);
+        tracker.recordEdit(createChunkId(10), resources, 1, true);
 
         assertThat(takeLinks()).as("links").isEmpty();
+    }
+
+    @Test
+    void linksAdjacentAnchorOnlyForAppliedEdit() {
+        tracker.recordEdit(createChunkId(1), resources, 0, false);
+        assertThat(takeLinks()).isEmpty();
+
+        tracker.recordEdit(createChunkId(1), resources, 1, true);
+        assertThat(takeLinks()).hasSize(1);
+    }
+
+    @Test
+    void linksAllAreasOfEditThatUsesItsAnchor() {
+        resources.addChunk(new BlockPosition(10 * AreaId.SIDE_CHUNKS * BlockPosition.CHUNK_SIDE, 0, 0));
+
+        tracker.recordEdit(USED_CHUNK, resources, 2, true);
+
+        assertThat(takeLinks()).hasSize(1);
     }
 
     private List<LoadReport.AreaLink> takeLinks() {
