@@ -1,10 +1,12 @@
 package dev.wildhearth.world;
 
+import com.github.luben.zstd.util.Native;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Mutation.SetBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +33,18 @@ public final class Terrain {
 
     private Terrain(byte[] encoding) {
         this.encoding = encoding;
+    }
+
+    /** Loads the native library that sections need, so that a process can fail at its start instead of at its first chunk. */
+    public static void loadCompressionLibrary() throws IOException {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new IOException(
+                    "cannot load the native zstd library; java.io.tmpdir must be writable and allow execution: cause="
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     /** Wraps {@code encoding} without copying it. If it is malformed, reading blocks throws {@code DecodingException}. */

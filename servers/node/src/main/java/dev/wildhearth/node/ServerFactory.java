@@ -9,6 +9,7 @@ import dev.wildhearth.launcher.plugin.PluginReplica;
 import dev.wildhearth.node.plugin.JarRuleSource;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -16,9 +17,11 @@ import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.os.LiveHeapMonitor;
 import dev.wildhearth.runtime.tls.TlsContexts;
+import dev.wildhearth.world.Terrain;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
@@ -32,6 +35,10 @@ record ServerFactory(
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException {
         new HeapCheck(config, context.nodeId()).requireFitInProcess(settings);
+        if (Set.of(Role.CHUNKSTORE, Role.WORKER, Role.GATEWAY)
+                .contains(context.nodeId().role())) {
+            Terrain.loadCompressionLibrary();
+        }
         var directoryCheck = new DataDirectoryCheck(directory, context.nodeId(), settings.world());
         directoryCheck.requireOwnDirectory();
         directoryCheck.discardInitialState();
