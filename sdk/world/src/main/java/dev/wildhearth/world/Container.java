@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The slots of a chest, machine or inventory. It changes only through {@link Resource#apply(Mutation)}. */
 public final class Container {
     /** Further slots are allocated when used, because a stored container of any size can be a few bytes. */
-    private static final int MAX_INITIAL_SLOT_COUNT = 256;
+    private static final int MAX_INITIAL_SLOT_COUNT = 40;
 
     private ContainerSpec spec;
     /** Item type in the high half and count in the low half; 0 is an empty slot, as are those past the end. */

@@ -15,7 +15,6 @@ import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.Feature;
-import dev.wildhearth.protocol.GameMessage;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.MoveReply;
 import dev.wildhearth.protocol.Pose;
@@ -125,7 +124,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
             presence.showAppearances();
         }
         queries = new QueryWindow(services.queries(), sender, limits);
-        recipient = new MessageService.Recipient(actor, login.position(), this::trySendMessage);
+        recipient = new MessageService.Recipient(actor, login.position(), sender::trySendMessage);
         if (sender.getFeatures().contains(Feature.MESSAGES)) {
             services.messages().addRecipient(recipient);
         }
@@ -309,14 +308,6 @@ final class ActivePlayer implements DeferredFrames.Handler {
     /** Returns a save after which the client's next login continues the session, if the cluster version has that. */
     Optional<PlayerUpdate> prepareMove() {
         return services.keepsSessions() ? Optional.of(positionSaver.prepareSave(false, true)) : Optional.empty();
-    }
-
-    private boolean trySendMessage(GameMessage message) {
-        if (sender.isCongested()) {
-            return false;
-        }
-        sender.startDelayedReply().addGameMessages(message);
-        return true;
     }
 
     private void setPose(Pose pose) throws RefusalException {

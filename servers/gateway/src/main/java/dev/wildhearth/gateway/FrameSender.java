@@ -8,6 +8,7 @@ import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Features;
+import dev.wildhearth.protocol.GameMessage;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.ServerFrame;
 import java.util.Set;
@@ -35,6 +36,9 @@ final class FrameSender implements FlushRequester {
     private @Nullable Viewer viewer;
     private @Nullable PlayerPresence presence;
     private @Nullable StampWriter stamps;
+
+    /** Null while no message waits. */
+    private @Nullable MessageQueue messages;
 
     /** The position in the last cursor sent. It covers everything that the client has been told. */
     private long cursorPosition;
@@ -86,9 +90,16 @@ final class FrameSender implements FlushRequester {
         return Math.max(replyPosition, cursorPosition);
     }
 
-    /** Returns whether data that may be dropped should be. */
-    boolean isCongested() {
-        return connection.getQueuedBytes() > MAX_QUEUED_BYTES_FOR_MESSAGES;
+    /** Returns false if the message is dropped, because too much output waits. */
+    boolean trySendMessage(GameMessage message) {
+        if (connection.getQueuedBytes() > MAX_QUEUED_BYTES_FOR_MESSAGES) {
+            return false;
+        }
+        if (messages == null) {
+            messages = new MessageQueue();
+        }
+        requestDelayedFlush();
+        return messages.tryAddMessage(message);
     }
 
     /** Returns a lower bound on the queued bytes that are not views. */
@@ -195,15 +206,20 @@ final class FrameSender implements FlushRequester {
         FrameBuilder frame = services.frameBuilder();
         long queuedBytes = connection.getQueuedBytes();
         boolean hasReplies = hasUrgentReplies;
+        sendPositionBeforeAdmission(frame);
         writeReplies(frame);
         if (viewer == null) {
+            writeMessages(frame, Long.MAX_VALUE);
             writeStampIfDue(frame, nowNanos);
             sendFrame(frame, hasReplies);
             return;
         }
         link.startFlush(nowNanos);
+        // A message never takes the turn of the views, whose capacity is read before it is counted.
+        int messageBytes = messages == null ? 0 : writeMessages(frame, Math.ceilDiv(link.getSharedCapacity(), 2));
         int replyBytes = frame.getSizeBytes();
         viewer.writeChanges(frame, queuedBytes, link);
+        link.recordSharedOutput(messageBytes);
         if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE && link.getChangeCapacity() > 0) {
             presence.writeUpdate(frame);
         }
@@ -226,6 +242,7 @@ final class FrameSender implements FlushRequester {
     void sendDisconnect(Disconnect disconnect) {
         startReply().setDisconnect(disconnect);
         writeReplies(services.frameBuilder());
+        writeMessages(services.frameBuilder(), Long.MAX_VALUE);
         sendFrame(services.frameBuilder(), true);
         services.metrics().countDisconnect(disconnect.getCode());
     }
@@ -245,6 +262,30 @@ final class FrameSender implements FlushRequester {
         if (stamps != null) {
             stamps.writeStampIfDue(frame, nowNanos);
         }
+    }
+
+    /** Clients accept {@code is_ready} only after a position in an earlier frame. */
+    private void sendPositionBeforeAdmission(FrameBuilder frame) {
+        if (replies != null && replies.getIsReady() && replies.getQueuePosition() != 0) {
+            frame.appendVarint(ServerFrame.QUEUE_POSITION_FIELD_NUMBER, replies.getQueuePosition());
+            replies.clearQueuePosition();
+            sendFrame(frame, true);
+        }
+    }
+
+    /** Returns the size of what it has written. */
+    private int writeMessages(FrameBuilder frame, long maxBytes) {
+        if (messages == null) {
+            return 0;
+        }
+        int byteCount = messages.writeMessages(frame, maxBytes);
+        if (messages.isEmpty()) {
+            messages = null;
+        } else {
+            link.markLimited();
+            requestDelayedFlush();
+        }
+        return byteCount;
     }
 
     private void writeReplies(FrameBuilder frame) {

@@ -77,6 +77,24 @@ final class EntityLoad {
                         .forEach(chunkIndex -> commitMotions(chunkIndex, false)));
     }
 
+    /** Moves the entities of a chunk of the first spawn to the next chunk, in one step of the log. */
+    void crossToNextChunk(int chunkIndex) {
+        EntityPosition target = EntityPosition.ofBlock(origins.get(chunkIndex + 1));
+        var arrivals = new ArrayList<Mutation>();
+        var departures = new ArrayList<Mutation>();
+        for (int index = 0; index < entitiesPerChunk; index++) {
+            long entityId = 1L + (long) chunkIndex * entitiesPerChunk + index;
+            var state = new EntityState(entityId, 1, 0, 0, 0, 0, Motion.ofRest(target));
+            motions.put(entityId, state.motion());
+            departures.add(new Mutation.SetEntity(EntityTable.FIRST_KEY + index, Optional.empty()));
+            departures.add(new Mutation.SetEntityDeparture(
+                    entityId, Optional.of(new EntityTable.Departure(target.getChunkId(), getTick()))));
+            arrivals.add(new Mutation.SetEntity(EntityTable.FIRST_KEY + entitiesPerChunk + index, Optional.of(state)));
+        }
+        fixture.log.commit(origins.get(chunkIndex).getChunkId(), departures.toArray(Mutation[]::new));
+        fixture.log.commit(target.getChunkId(), arrivals.toArray(Mutation[]::new));
+    }
+
     private static void activateEntities(NodeContext node) {
         try {
             node.network().getClusterVersion().prepareVersion(EntityState.CLUSTER_VERSION);

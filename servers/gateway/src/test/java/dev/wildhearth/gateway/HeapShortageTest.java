@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Position;
-import dev.wildhearth.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HeapShortageTest {
@@ -84,7 +83,6 @@ class HeapShortageTest {
     }
 
     @Test
-    @KnownBug(id = "hang-41", failure = "subscribed chunks")
     void loadsOnlyNearEntitiesWhileExhausted() {
         var load = new EntityLoad(fixture, 4, 1);
         TestClient traveler = fixture.createClient("1 teleport");

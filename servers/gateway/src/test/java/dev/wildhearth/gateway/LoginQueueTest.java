@@ -6,6 +6,7 @@ import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
@@ -70,6 +71,36 @@ class LoginQueueTest {
         assertThat(players.getLast().client.isConnected()).isFalse();
         fixture.waitUntil(() -> players.stream().allMatch(player -> player.client.isConnected()));
         assertThat(players).allMatch(player -> player.connectionCount == 1 && player.queuePositions.getLast() == 0);
+    }
+
+    /** In one of the runs, the logins in progress end between the first report of positions and the next write. */
+    @Test
+    void sendsAdmissionInLaterFrameThanPosition() {
+        var frames = new ArrayList<ServerFrame>();
+        for (int endMillis = 1000; endMillis < 1130; endMillis += 10) {
+            fixture = new GatewayFixture(1, 1, config -> config.withField("gateway.read_interval", "20ms"));
+            TestClient onlineClient = fixture.logIn("1000");
+            fixture.workers.forEach(worker -> worker.isStalled = true);
+            var clients = new ArrayList<TestClient>();
+            for (int playerId = 1; playerId <= 100; playerId++) {
+                TestClient client = fixture.createClient(String.valueOf(playerId));
+                client.hello.addFeatures(Feature.LOGIN_QUEUE);
+                clients.add(client.startLogin(0));
+            }
+            // With the replies to these pings, the last write is 16 ms before the end.
+            fixture.runMillis(endMillis - 96);
+            for (int millis = 0; millis < 96; millis += 4) {
+                onlineClient.sendFrame(ClientFrame.newBuilder().setPing(true));
+                fixture.runMillis(4);
+            }
+            clients.subList(0, 50).forEach(TestClient::closeConnection);
+            fixture.runMillis(100);
+            clients.forEach(client -> frames.addAll(client.messages));
+        }
+
+        assertThat(frames)
+                .anyMatch(ServerFrame::getIsReady)
+                .noneMatch(frame -> frame.getIsReady() && frame.getQueuePosition() > 0);
     }
 
     @Test

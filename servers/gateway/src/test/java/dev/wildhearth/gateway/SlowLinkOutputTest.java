@@ -12,7 +12,6 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
@@ -39,7 +38,6 @@ class SlowLinkOutputTest {
     private final EntityView entities = new EntityView(fixture.simulation::getNowNanos);
 
     @Test
-    @KnownBug(id = "client-60", failure = "connections")
     void welcomesPlayerBeforeLargeRecord() {
         fixture.log.commit(PLAYER_ID, new Mutation.SetCustomData("client/map", new byte[200_000]));
 
@@ -50,7 +48,6 @@ class SlowLinkOutputTest {
     }
 
     @Test
-    @KnownBug(id = "client-59", failure = "p99 of replies")
     void pacesFirstLoadOfEntities() {
         var load = new EntityLoad(fixture, 3, 50);
         player.logIn(SETTINGS, entities).startEditing();
@@ -60,7 +57,6 @@ class SlowLinkOutputTest {
     }
 
     @Test
-    @KnownBug(id = "client-59", failure = "p99 of replies")
     void pacesMovingEntities() {
         var load = new EntityLoad(fixture, 2, 40);
         EventLoop.Timer moves = load.startMoving();
@@ -77,7 +73,24 @@ class SlowLinkOutputTest {
     }
 
     @Test
-    @KnownBug(id = "client-63", failure = "p99 of replies")
+    void hidesNoEntityWhoseArrivalWaitsForLink() {
+        var load = new EntityLoad(fixture, 1, 120);
+        player.logIn(SETTINGS, entities).waitForChunks(VIEW_CHUNK_COUNT);
+        fixture.runMillis(3000);
+
+        for (int chunkIndex = 0; chunkIndex < 8; chunkIndex++) {
+            load.crossToNextChunk(chunkIndex);
+        }
+
+        fixture.waitUntil(() -> !entities.isCurrent(SPAWN.getChunkId()));
+        assertThat(fixture.simulation.runUntil(
+                        () -> entities.getEntities().size() != load.motions.size(), Duration.ofSeconds(5)))
+                .as("an entity is missing")
+                .isFalse();
+        assertEntitiesAreCurrent(load);
+    }
+
+    @Test
     void pacesChangesThatOthersMakeToRecord() {
         player.logIn(SETTINGS).startEditing();
         var value = ByteBuffer.allocate(700);
@@ -93,6 +106,13 @@ class SlowLinkOutputTest {
                                                 .clone())));
 
         assertRepliesAndChunksArrive();
+        for (int blockType = 1; blockType <= 20; blockType++) {
+            fixture.log.setBlock(SPAWN, blockType);
+            fixture.runMillis(100);
+        }
+        assertThat(player.view.messages)
+                .as("frames that show blocks while the record waits")
+                .anyMatch(frame -> frame.getPartStatuses().getIsInventoryStale());
         offers.cancel();
         fixture.runMillis(3000);
         assertThat(player.view.received.getPlayerUpdatesList().stream()
@@ -102,10 +122,10 @@ class SlowLinkOutputTest {
                         .getValue()
                         .toByteArray())
                 .isEqualTo(value.array());
+        assertThat(player.view.received.getPartStatuses().getIsInventoryStale()).isFalse();
     }
 
     @Test
-    @KnownBug(id = "client-67", failure = "p99 of replies")
     void pacesGameMessages() {
         player.logIn(SETTINGS).startEditing();
         NodeContext worker =
@@ -130,7 +150,6 @@ class SlowLinkOutputTest {
     }
 
     @Test
-    @KnownBug(id = "client-61", failure = "estimated tick")
     void correctsEntityClockAfterStall() {
         var load = new EntityLoad(fixture, 0, 1);
         player.logIn(SETTINGS.withSilenceTimeout(Duration.ofMinutes(1)), entities)

@@ -21,6 +21,9 @@ public final class LinkPacer {
     /** Changes may exceed the window by this much, so that they go before snapshots. */
     private static final int CHANGE_HEADROOM_BYTES = 12 << 10;
 
+    /** Less than that of changes, because other players can keep this output at its limit. */
+    private static final int SHARED_HEADROOM_BYTES = 4 << 10;
+
     /** A receipt costs a packet, so a link with spare capacity gets a receipt request only after output that occupies it this long. */
     private static final long RECEIPT_REQUEST_SPACING_NANOS =
             Duration.ofMillis(100).toNanos();
@@ -61,6 +64,12 @@ public final class LinkPacer {
     /** Whether a limit has left something of the latest flush unsent. */
     private boolean isFlushLimited;
 
+    /** Whether the link has left snapshots of the latest load unsent. */
+    private boolean areSnapshotsWaiting;
+
+    /** How much more shared output than snapshots has been written while those have waited. */
+    private long sharedExcessBytes;
+
     /** By the estimate, the output up to this offset had left the link's queue at {@code queueNanos}. */
     private long queueOffset;
 
@@ -97,6 +106,30 @@ public final class LinkPacer {
         return hasPendingReceiptRequests && expectsReceipts()
                 ? computeFreeWindowBytes() + CHANGE_HEADROOM_BYTES
                 : Long.MAX_VALUE;
+    }
+
+    /**
+     * Like {@link #getChangeCapacity}, for output whose rate others control: entities, game messages, and others' changes
+     * of the player's record. It takes turns with waiting snapshots, so it gets at most half of the link meanwhile.
+     */
+    public long getSharedCapacity() {
+        if (!expectsReceipts()) {
+            return Long.MAX_VALUE;
+        }
+        long freeBytes = hasPendingReceiptRequests ? computeFreeWindowBytes() : estimator.computeWindowBytes();
+        return sharedExcessBytes > 0 ? 0 : freeBytes + SHARED_HEADROOM_BYTES;
+    }
+
+    public void recordSharedOutput(int byteCount) {
+        if (areSnapshotsWaiting) {
+            sharedExcessBytes += byteCount;
+        }
+    }
+
+    /** {@code areMoreWaiting} says that only the snapshot capacity has kept others from this flush. */
+    public void recordSnapshots(int byteCount, boolean areMoreWaiting) {
+        areSnapshotsWaiting = areMoreWaiting;
+        sharedExcessBytes = areMoreWaiting ? Math.max(0, sharedExcessBytes - byteCount) : 0;
     }
 
     /** Like {@link #getChangeCapacity}, for snapshots. */

@@ -15,7 +15,7 @@ import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -100,7 +100,7 @@ final class ChunkEntities {
     }
 
     void applyDelta(ResourceDelta delta) {
-        LongSet changedIds = new LongArraySet();
+        LongSet changedIds = new LongLinkedOpenHashSet();
         for (Mutation mutation : delta.mutations()) {
             if (isRetained(mutation) && fitsContainer(mutation)) {
                 int key = switch (mutation) {

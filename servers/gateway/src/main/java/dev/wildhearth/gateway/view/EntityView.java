@@ -2,12 +2,15 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.gateway.link.LinkPacer;
 import dev.wildhearth.protocol.EntityUpdates;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -31,6 +34,11 @@ final class EntityView implements ChunkEntities.Listener {
 
     /** A shorter queue of changes grows without a search for obsolete elements. */
     private static final int MIN_COMPACTION_SIZE = 256;
+
+    private static final int MAX_REMOVAL_BYTES = 10;
+
+    /** A client takes a delayed world time for a correction, and only a prompt one repairs its clock. */
+    private static final Duration TIME_INTERVAL = Duration.ofSeconds(1);
 
     /** A shown entity has left for {@code chunkId}, at or before the log {@code position}. */
     private record Transit(ResourceId chunkId, long position) {}
@@ -68,6 +76,15 @@ final class EntityView implements ChunkEntities.Listener {
     private long seenFrontierChangeCount;
     private boolean isCompletionReported;
 
+    /** Whether the link has left a part of {@link #changes} uncompared. */
+    private boolean hasHeldChanges;
+
+    /** Whether a short heap has reduced the square. */
+    private boolean isRadiusLimited;
+
+    private final EventLoop.Timer timer;
+    private boolean isTimeDue;
+
     EntityView(ViewService service, ViewAllowance allowance, long minPosition, FlushRequester flushRequester) {
         this.service = service;
         cache = service.getChunkCache();
@@ -75,6 +92,7 @@ final class EntityView implements ChunkEntities.Listener {
         cells = new EntityCells(cache, allowance, minPosition, this, this::prepareReport);
         containers = new EntityContainerView(allowance);
         frontier = service.getSequencer().getFrontier();
+        timer = service.getLoop().scheduleRepeating(TIME_INTERVAL, this::requestPeriodicFlush);
     }
 
     void requestContainers(List<Long> entityIds) {
@@ -111,29 +129,37 @@ final class EntityView implements ChunkEntities.Listener {
     }
 
     /** Moves the view to {@code actor}, and writes what has changed. Requests another flush while anything waits. */
-    void writeUpdates(FrameBuilder frame, Actor actor, int viewRadiusChunks, boolean isCongested) {
+    void writeUpdates(FrameBuilder frame, Actor actor, int viewRadiusChunks, boolean isCongested, LinkPacer link) {
         hasNearChange = false;
         ResourceId center = actor.position().getChunkId();
         int newRadiusChunks = Math.min(viewRadiusChunks, EntityCells.MAX_RADIUS_CHUNKS);
-        boolean hasMoved =
-                center.getChunkX() != centerX || center.getChunkZ() != centerZ || newRadiusChunks != radiusChunks;
-        if (!hasMoved && !hasContainers && !hasUncheckedStatuses()) {
+        boolean hasOtherCenter = center.getChunkX() != centerX || center.getChunkZ() != centerZ;
+        isRadiusLimited = (hasOtherCenter || newRadiusChunks > radiusChunks) && !service.loadsDistantChunks();
+        if (isRadiusLimited) {
+            newRadiusChunks = Math.min(newRadiusChunks, ChangeReader.NEAR_RADIUS_CHUNKS);
+        }
+        boolean hasMoved = hasOtherCenter || newRadiusChunks != radiusChunks;
+        if (!hasMoved && !hasContainers && !isTimeDue && !hasUncheckedStatuses()) {
             return;
         }
+        int startBytes = frame.getSizeBytes();
         FrameBuilder message = frame.getScratchBuilder();
         if (!isCongested) {
             if (hasMoved) {
                 moveSquare(service.createSquare(center, newRadiusChunks));
             }
-            if (hasStaleCells && cells.isLoading()) {
+            long capacityBytes = link.getSharedCapacity();
+            if (hasStaleCells && cells.isLoading() && capacityBytes > 0) {
                 cells.loadCells(frame, this::addChange);
             }
             // Only a worker that has entities reports the time, without which no motion has a meaning.
             if (service.getWorldTime().isSet()
                     || Arrays.stream(changes, 0, changeCount)
                             .noneMatch(entity -> requireNonNull(entity).isCurrent())) {
-                compareChanges(frame, message);
-                resolveTransits();
+                compareChanges(frame, message, capacityBytes);
+                if (!tryResolveTransits(capacityBytes) || hasHeldChanges) {
+                    link.markLimited();
+                }
                 reportCompletion();
             }
             if (hasContainers) {
@@ -144,14 +170,24 @@ final class EntityView implements ChunkEntities.Listener {
         if (hasUncheckedStatuses() || (isCongested && hasContainers)) {
             reportStatuses(isCongested && hasContainers);
         }
-        appendMessage(frame, message);
+        appendMessage(frame, message, isTimeDue && !isCongested);
+        isTimeDue = false;
+        link.recordSharedOutput(frame.getSizeBytes() - startBytes);
         if (isCongested || hasContainers || hasUncheckedStatuses()) {
             flushRequester.requestDelayedFlush();
         }
     }
 
     void close() {
+        timer.cancel();
         cells.close();
+    }
+
+    private void requestPeriodicFlush() {
+        isTimeDue = !shownEntities.isEmpty();
+        if (isTimeDue || isRadiusLimited) {
+            flushRequester.requestDistantFlush();
+        }
     }
 
     private boolean hasUncheckedStatuses() {
@@ -166,13 +202,13 @@ final class EntityView implements ChunkEntities.Listener {
     }
 
     /** Adds the report and the time to the updates in {@code message}, and moves it to {@code frame}. */
-    private void appendMessage(FrameBuilder frame, FrameBuilder message) {
+    private void appendMessage(FrameBuilder frame, FrameBuilder message, boolean needsTime) {
         if (report != null) {
             byte[] fields = report.build().toByteArray();
             message.appendRaw(fields, 0, fields.length);
             report = null;
         }
-        if (message.getSizeBytes() > 0) {
+        if (message.getSizeBytes() > 0 || needsTime) {
             message.appendVarint(
                     EntityUpdates.WORLD_TIME_MILLIS_FIELD_NUMBER,
                     service.getWorldTime().getMillis());
@@ -200,11 +236,18 @@ final class EntityView implements ChunkEntities.Listener {
         changeCount = keptCount;
     }
 
-    /** Bounds the queue of a congested link: of the outdated versions, it needs only those that the client has. */
+    /**
+     * Bounds the queue of a slow link. Each current version takes the index of its entity's oldest change, so that frequent
+     * changes starve no entity. Of the outdated versions, it needs only those that the client has and that have left.
+     */
     private void compactChanges() {
-        removeChanges(entity -> !entity.isCurrent());
+        for (int index = 0; index < changeCount; index++) {
+            changes[index] = requireNonNull(changes[index]).getLatestVersion();
+        }
+        var keptEntities = new HashSet<PublicEntity>();
+        removeChanges(entity -> !entity.isCurrent() || !keptEntities.add(entity));
         for (PublicEntity shown : shownEntities.values()) {
-            if (!shown.isCurrent() && !transits.containsKey(shown.id())) {
+            if (!shown.isInItsChunk() && !transits.containsKey(shown.id())) {
                 addChange(shown);
             }
         }
@@ -229,12 +272,15 @@ final class EntityView implements ChunkEntities.Listener {
         hasStaleCells = true;
     }
 
-    /** Arrivals precede departures, so a crossing whose halves are both present starts no transit. */
-    private void compareChanges(FrameBuilder frame, FrameBuilder message) {
+    /**
+     * Compares the oldest changes, until their updates reach {@code maxBytes}. Among them, arrivals precede departures, so a
+     * crossing whose halves are both present starts no transit.
+     */
+    private void compareChanges(FrameBuilder frame, FrameBuilder message, long maxBytes) {
         int remainingCount = 0;
-        for (int index = 0; index < changeCount; index++) {
-            PublicEntity entity = requireNonNull(changes[index]);
-            changes[index] = null;
+        int index = 0;
+        for (; index < changeCount && message.getSizeBytes() < maxBytes; index++) {
+            PublicEntity entity = requireNonNull(changes[index]).getLatestVersion();
             ChunkEntry entry = entity.source().entry;
             frame.includePosition(entry.getPosition());
             if (!cache.isSettled(entry)) {
@@ -245,10 +291,17 @@ final class EntityView implements ChunkEntities.Listener {
                 changes[remainingCount++] = entity;
             }
         }
-        changeCount = remainingCount;
-        if (changeCount > 0) {
-            removeChanges(this::tryApplyDeparture);
+        int keptCount = 0;
+        for (int remainingIndex = 0; remainingIndex < remainingCount; remainingIndex++) {
+            if (!tryApplyDeparture(requireNonNull(changes[remainingIndex]))) {
+                changes[keptCount++] = changes[remainingIndex];
+            }
         }
+        int heldCount = changeCount - index;
+        hasHeldChanges = heldCount > 0;
+        System.arraycopy(changes, index, changes, keptCount, heldCount);
+        Arrays.fill(changes, keptCount + heldCount, changeCount, null);
+        changeCount = keptCount + heldCount;
     }
 
     /** Returns false while the client has the entity in another chunk that still stores it, because one of the two lags. */
@@ -259,7 +312,8 @@ final class EntityView implements ChunkEntities.Listener {
             shownEntities.put(entity.id(), shown);
             return false;
         }
-        byte[] update = shown == null ? entity.getFullUpdate() : shown.findUpdateTo(entity);
+        byte[] update =
+                shown == null ? entity.getFullUpdate() : shown.equals(entity) ? null : shown.findUpdateTo(entity);
         if (update != null) {
             message.appendField(EntityUpdates.UPDATES_FIELD_NUMBER, update, 0, update.length);
         }
@@ -295,10 +349,16 @@ final class EntityView implements ChunkEntities.Listener {
         }
     }
 
-    private void resolveTransits() {
+    /** Returns false if the removals have reached {@code maxBytes} before the last transit. */
+    private boolean tryResolveTransits(long maxBytes) {
         if (hasTransits) {
+            long remainingBytes = maxBytes;
             for (long entityId : transits.keySet().toLongArray()) {
+                if (remainingBytes <= 0) {
+                    return false;
+                }
                 if (!tryContinueTransit(entityId)) {
+                    remainingBytes -= MAX_REMOVAL_BYTES;
                     transits.remove(entityId);
                     shownEntities.remove(entityId);
                     prepareReport().addRemovedEntityIds(entityId);
@@ -306,6 +366,7 @@ final class EntityView implements ChunkEntities.Listener {
             }
             hasTransits = !transits.isEmpty();
         }
+        return true;
     }
 
     /** Follows the entity's departures, and returns false if they end at a chunk that lacks it, or outside the view. */
@@ -317,7 +378,9 @@ final class EntityView implements ChunkEntities.Listener {
                 return false;
             }
             ChunkEntities target = cells.findEntities(transit.chunkId());
-            if (target == null || !cache.hasReached(target.entry, transit.position())) {
+            if (target == null
+                    || !cache.hasReached(target.entry, transit.position())
+                    || (hasHeldChanges && target.getEntities().containsKey(entityId))) {
                 transits.put(entityId, transit);
                 return true;
             }
@@ -330,10 +393,17 @@ final class EntityView implements ChunkEntities.Listener {
     }
 
     private void reportCompletion() {
-        if (!isCompletionReported && !cells.isLoading()) {
+        if (!isCompletionReported && !cells.isLoading() && !hasHeldArrival()) {
             isCompletionReported = true;
             prepareReport().setIsComplete(true);
         }
+    }
+
+    private boolean hasHeldArrival() {
+        return hasHeldChanges
+                && Arrays.stream(changes, 0, changeCount)
+                        .anyMatch(entity -> !shownEntities.containsKey(
+                                requireNonNull(entity).id()));
     }
 
     private EntityContainerView.Lookup lookUpEntity(long entityId, FrameBuilder frame) {

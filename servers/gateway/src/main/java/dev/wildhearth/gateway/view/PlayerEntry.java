@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A subscribed player record, shared by that player's connections to this gateway. */
 public final class PlayerEntry {
+    /** A link of 128 kbit/s carries this in half a second. */
+    private static final int MAX_SMALL_SNAPSHOT_BYTES = 8 << 10;
+
+    private static final int TYPICAL_SLOT_BYTES = 12;
+
     final ResourceId resourceId;
     final ChangeLog<PlayerEntry> log = new ChangeLog<>(this);
 
@@ -28,6 +33,9 @@ public final class PlayerEntry {
 
     /** See {@link EditSequencer#isSettled}. */
     long settlePosition;
+
+    /** Counts the changes in {@link #log} that the player's own edits have made. */
+    long ownChangeCount;
 
     private final FrameBuilder encoder;
     private @Nullable PlayerRecord playerRecord;
@@ -99,6 +107,15 @@ public final class PlayerEntry {
         }
     }
 
+    boolean hasLargeSnapshot() {
+        PlayerRecord player = requireNonNull(playerRecord);
+        long[] byteCount = {(long) TYPICAL_SLOT_BYTES * player.getInventory().getUsedSlotCount()};
+        player.getCustomData()
+                .forEach((key, value) -> byteCount[0] +=
+                        key.startsWith(PlayerRecord.CLIENT_DATA_PREFIX) ? key.length() + value.length : 0);
+        return byteCount[0] > MAX_SMALL_SNAPSHOT_BYTES;
+    }
+
     /** Appends the snapshot, and returns its size in bytes. */
     int writeSnapshot(FrameBuilder frame) {
         PlayerRecord player = requireNonNull(playerRecord);
@@ -124,6 +141,7 @@ public final class PlayerEntry {
 
     /** Nearly every edit changes an inventory, so this uses no builders of messages. */
     private void publishChanges(ResourceDelta delta) {
+        boolean isOwnEdit = false;
         for (Mutation mutation : delta.mutations()) {
             switch (mutation) {
                 case Mutation.SetSlot slot ->
@@ -135,6 +153,7 @@ public final class PlayerEntry {
                     encoder.appendRaw(field, 0, field.length);
                 }
                 case Mutation.SetContainer _ -> log.invalidate();
+                case Mutation.RecordOutcome _ -> isOwnEdit = true;
                 default -> {}
             }
         }
@@ -144,6 +163,7 @@ public final class PlayerEntry {
                 encoder.appendVarint(PlayerUpdate.UNSAVED_SEQUENCE_NUMBERS_FIELD_NUMBER, number);
             }
             publishedNumber = player.getLastSequenceNumber();
+            ownChangeCount += isOwnEdit ? 1 : 0;
             byte[] changes = encoder.takeBytes();
             encoder.appendVarint(PlayerUpdate.VERSION_FIELD_NUMBER, player.getVersion());
             encoder.appendVarint(

@@ -78,6 +78,11 @@ final class PublicEntity {
         return isCurrent || source.getEntities().containsKey(id);
     }
 
+    /** Returns the version that this one's chunk has now, or this one if the entity has left. */
+    PublicEntity getLatestVersion() {
+        return isCurrent ? this : source.getEntities().getOrDefault(id, this);
+    }
+
     boolean hasSameChunk(PublicEntity other) {
         return chunkX == other.chunkX && chunkZ == other.chunkZ;
     }

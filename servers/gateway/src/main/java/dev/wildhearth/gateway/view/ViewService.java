@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.store.DeltaValidator;
 import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.protocol.EarlyEffect;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
@@ -38,6 +39,7 @@ public final class ViewService {
     private final FrameBuilder changeEncoder = new FrameBuilder();
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
+    private final EventLoop loop;
     private boolean loadsDistantChunks = true;
 
     public ViewService(
@@ -53,6 +55,7 @@ public final class ViewService {
         source = sequencer.getSource();
         viewHistory = new ViewHistory(world, source);
         chunkCache = new ChunkCache(context, settings, world, sequencer, viewHistory);
+        loop = context.loop();
         worldTime = new WorldTimeEstimate(context.loop());
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
@@ -151,6 +154,10 @@ public final class ViewService {
     /** While {@code isEnabled} is false, views keep their chunks, but add only their nearest ones. */
     public void setLoadsDistantChunks(boolean isEnabled) {
         loadsDistantChunks = isEnabled;
+    }
+
+    EventLoop getLoop() {
+        return loop;
     }
 
     boolean loadsDistantChunks() {

@@ -44,6 +44,12 @@ public final class Viewer {
     private boolean loadsWholeView;
     private @Nullable Runnable loadListener;
     private boolean needsPlayerSnapshot = true;
+    private boolean isFirstFlush = true;
+
+    /** Null unless changes of the player's record wait for the link. */
+    private @Nullable HeldPlayerUpdate heldUpdate;
+
+    private long seenOwnChangeCount;
 
     /** The client has yet to learn that its inventory includes this edit, or 0. */
     private long unconfirmedSequenceNumber;
@@ -218,16 +224,21 @@ public final class Viewer {
             link.markLimited();
         }
         needsChunks |= isCongested;
-        playerReader.drainChanges(frame, isCongested);
+        int sharedBytes = heldUpdate != null || playerReader.hasUnsentChanges()
+                ? writePlayerChanges(frame, isCongested, link)
+                : 0;
         if (entities != null) {
-            entities.writeUpdates(frame, actor, radiusChunks, isCongested);
+            entities.writeUpdates(frame, actor, radiusChunks, isCongested, link);
         }
+        link.recordSharedOutput(sharedBytes);
         if (hasOpenContainers) {
             containers.writeUpdates(frame, actor, isCongested);
             hasOpenContainers = !containers.isEmpty();
         }
         if (needsPlayerSnapshot
                 && !isCongested
+                // The first frame has the welcome, for which the client waits only a few seconds.
+                && !(isFirstFlush && player.hasLargeSnapshot())
                 && allowance.hasRemaining()
                 && service.getSequencer().isSettled(player.resourceId, player.settlePosition)) {
             needsPlayerSnapshot = false;
@@ -235,6 +246,7 @@ public final class Viewer {
             statuses.recordInventorySnapshot();
             playerReader.subscribe(player.log);
         }
+        isFirstFlush = false;
         if (unconfirmedSequenceNumber != 0
                 && !needsPlayerSnapshot
                 && requireNonNull(player.findRecord()).getLastSequenceNumber() >= unconfirmedSequenceNumber) {
@@ -244,6 +256,43 @@ public final class Viewer {
         if (statuses.isReportDue(frame.getSizeBytes() > startBytes, isCongested || hasHeldChanges)) {
             writeStatuses(frame);
         }
+    }
+
+    /**
+     * The player's own changes go at once, and take all earlier ones with them. Those of others wait for the link's
+     * shared capacity. Returns the bytes that count against that capacity.
+     */
+    private int writePlayerChanges(FrameBuilder frame, boolean isCongested, LinkPacer link) {
+        int startBytes = frame.getSizeBytes();
+        boolean isUrgent = seenOwnChangeCount != player.ownChangeCount || unconfirmedSequenceNumber != 0;
+        seenOwnChangeCount = player.ownChangeCount;
+        boolean mustWait = !isUrgent && link.getSharedCapacity() <= 0;
+        if (heldUpdate == null && !mustWait) {
+            playerReader.drainChanges(frame, isCongested);
+            return isUrgent ? 0 : frame.getSizeBytes() - startBytes;
+        }
+        HeldPlayerUpdate update = heldUpdate == null ? new HeldPlayerUpdate() : heldUpdate;
+        FrameBuilder changes = frame.getScratchBuilder();
+        playerReader.drainChanges(changes, isCongested);
+        update.addUpdates(changes.takeBytes());
+        if (update.isFull() && !needsPlayerSnapshot) {
+            playerReader.unsubscribe(player.log);
+            needsPlayerSnapshot = true;
+        }
+        heldUpdate = null;
+        statuses.requestInventoryReport();
+        if (needsPlayerSnapshot) {
+            return 0;
+        }
+        if (mustWait) {
+            heldUpdate = update;
+            link.markLimited();
+            flushRequester.requestDelayedFlush();
+        } else {
+            update.writeUpdate(frame);
+            frame.includePosition(player.getPosition());
+        }
+        return isUrgent ? 0 : frame.getSizeBytes() - startBytes;
     }
 
     /** Moves the view to the player, loads missing chunks and prefetches those ahead. Requests another flush while anything is missing. */
@@ -266,6 +315,8 @@ public final class Viewer {
                 loadListener.run();
                 loadListener = null;
             }
+            link.recordSnapshots(
+                    frame.getSizeBytes(), needsChunks && !hasHeldChanges && budget.isLinkCapacityExhausted());
             if (!needsChunks) {
                 budget.finishLoad();
                 chunks.prefetchChunks();
@@ -311,7 +362,7 @@ public final class Viewer {
                 consumer.accept(position.getChunkId());
             }
         });
-        if (needsPlayerSnapshot) {
+        if (needsPlayerSnapshot || heldUpdate != null) {
             consumer.accept(player.resourceId);
         }
     }
@@ -327,7 +378,7 @@ public final class Viewer {
     }
 
     private void writeStatuses(FrameBuilder frame) {
-        statuses.writeReport(frame, chunks, containers, !needsPlayerSnapshot);
+        statuses.writeReport(frame, chunks, containers, !needsPlayerSnapshot && heldUpdate == null);
     }
 
     private boolean mayLoadWholeView() {
