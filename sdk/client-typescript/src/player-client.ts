@@ -137,6 +137,8 @@ export class PlayerClient {
   private wasLoginRedirected = false;
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
+  /** Until the next welcome, a login then has twice the time, because a busy cluster may need up to 10 s for one. */
+  private hasLoginTimedOut = false;
   private isHandshaking = false;
   /** Lowered after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
   private maxFrameBytes = DEFAULT_FRAME_BYTES;
@@ -391,7 +393,7 @@ export class PlayerClient {
     const addresses = frame.gatewayAddresses?.addresses ?? frame.welcome?.gatewayAddresses;
     if (addresses) this.gateways.updateAddresses(addresses, this.connection?.address);
     // The login's timeout handles a token that does not arrive.
-    if (frame.isReady && this.queuePosition) this.repeatHello().catch(() => undefined);
+    if (frame.isReady && (this.queuePosition ?? frame.queuePosition)) this.repeatHello().catch(() => undefined);
     else if (frame.queuePosition && this.state === "connecting") {
       this.silentTickCount = 0;
       if (this.gateways.acceptQueuePosition(frame.queuePosition)) this.queuePosition = frame.queuePosition;
@@ -403,7 +405,10 @@ export class PlayerClient {
     this.applyLoginFields(frame);
     frame.chunkDeltas.push(...frame.packedChunkDeltas.splice(0).map(decodePackedDelta));
     this.cachedView?.applyFrame(frame);
-    if (frame.welcome) this.applyWelcome(frame.welcome);
+    if (frame.welcome) {
+      this.hasLoginTimedOut = false;
+      this.applyWelcome(frame.welcome);
+    }
     this.applyPositions(frame);
     // Until the welcome, the count is the login's timeout.
     if (this.state === "connected") this.silentTickCount = 0;
@@ -523,10 +528,13 @@ export class PlayerClient {
   }
 
   private runTick(): void {
-    const maxOpenTicks = this.queuePosition ? MAX_SILENT_QUEUE_TICKS : MAX_SILENT_TICKS;
+    const isLoggingIn = this.state !== "connected" && !this.isHandshaking && !this.queuePosition;
+    const factor = isLoggingIn && this.hasLoginTimedOut ? 2 : 1;
+    const maxOpenTicks = this.queuePosition ? MAX_SILENT_QUEUE_TICKS : factor * MAX_SILENT_TICKS;
     const maxSilentTicks = this.isHandshaking ? MAX_HANDSHAKE_TICKS : maxOpenTicks;
     if (this.connection && ++this.silentTickCount > maxSilentTicks) {
       this.maxFrameBytes = SLOW_LINK_FRAME_BYTES;
+      this.hasLoginTimedOut ||= isLoggingIn;
       this.recoverFromLoss();
     }
     this.updateProbe();

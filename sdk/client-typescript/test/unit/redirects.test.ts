@@ -172,6 +172,27 @@ void test("reports its queue position, outwaits the login timeout, and repeats i
   assert.deepEqual([client.queuePosition, client.state], [undefined, "connected"]);
 });
 
+void test("repeats its hello after an admission in the frame of its first queue position", async (context) => {
+  const { acceptConnection } = startClient(context);
+  const connection = await acceptConnection();
+
+  connection.receive({ queuePosition: 1, isReady: true });
+  await setImmediate();
+
+  assert.equal(connection.frames.filter((frame) => frame.hello).length, 2);
+});
+
+void test("waits twice as long for the welcome after a login has timed out", async (context) => {
+  const { acceptConnection } = startClient(context);
+  const first = await acceptConnection();
+  for (let second = 0; second < 8; second++) context.mock.timers.tick(1000);
+  const next = await acceptConnection();
+
+  for (let second = 0; second < 9; second++) context.mock.timers.tick(1000);
+
+  assert.deepEqual([first.isClosed, next.isClosed], [true, false]);
+});
+
 void test("returns to the gateway of its queue after a lost connection", async (context) => {
   const { client, acceptConnection } = startClient(context);
   const connection = await acceptConnection();

@@ -122,6 +122,7 @@ final class GatewayConnector {
             }
             if (frame.hasWelcome()) {
                 queuePositions.recordLogin();
+                hasLoginTimedOut = false;
                 gateways.updateAddresses(frame.getWelcome().getGatewayAddressesList());
             }
             if (frame.hasGatewayAddresses()) {
@@ -136,7 +137,7 @@ final class GatewayConnector {
         }
 
         private void handleQueueFrame(ServerFrame frame) {
-            if (frame.getIsReady() ? queuePosition == 0 : frame.getQueuePosition() <= 0) {
+            if (frame.getQueuePosition() <= 0 && !(frame.getIsReady() && queuePosition > 0)) {
                 return;
             }
             OptionalInt betterIndex = frame.getIsReady()
@@ -192,6 +193,9 @@ final class GatewayConnector {
 
     /** The attempts that timed out in their handshake since the last one that completed it. */
     private int handshakeTimeoutCount;
+
+    /** Until the next welcome, a login then has twice the time, because a busy cluster may need up to 10 s for one. */
+    private boolean hasLoginTimedOut;
 
     GatewayConnector(
             Scheduler scheduler,
@@ -295,7 +299,9 @@ final class GatewayConnector {
                 if (elapsedNanos >= QUEUE_SILENCE_TIMEOUT.toNanos()) {
                     recoverFromLoss("no queue position received: timeout=" + QUEUE_SILENCE_TIMEOUT);
                 }
-            } else if (elapsedNanos >= settings.loginTimeout().toNanos()) {
+            } else if (elapsedNanos / (hasLoginTimedOut && attempt.isOpen ? 2 : 1)
+                    >= settings.loginTimeout().toNanos()) {
+                hasLoginTimedOut |= attempt.isOpen;
                 handshakeTimeoutCount += attempt.isOpen ? 0 : 1;
                 reconnect("no Welcome received: loginTimeout=" + settings.loginTimeout());
             }

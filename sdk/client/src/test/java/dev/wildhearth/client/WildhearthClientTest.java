@@ -194,6 +194,36 @@ class WildhearthClientTest {
     }
 
     @Test
+    void repeatsHelloAfterAdmissionInFrameOfFirstPosition() {
+        connection.handler.onClose("reset");
+        FakeConnection waitingConnection = network.waitForConnection();
+        waitingConnection.handler.onOpen();
+
+        waitingConnection.deliverFrame(
+                ServerFrame.newBuilder().setQueuePosition(1).setIsReady(true));
+
+        assertThat(waitingConnection.frames).as("hellos").hasSize(2).allMatch(frame -> frame.hasHello());
+    }
+
+    /** A worker may wait 8 s for a login's leases, and the gateway allows 10 s. */
+    @Test
+    void waitsLongerForWelcomeAfterLoginTimeouts() {
+        connection.handler.onClose("reset");
+        boolean isOpen = false;
+
+        for (int attemptIndex = 0; attemptIndex < 3 && !isOpen; attemptIndex++) {
+            FakeConnection slowConnection = network.waitForConnection();
+            slowConnection.handler.onOpen();
+            for (int step = 0; step < 90 && !slowConnection.isClosed; step++) {
+                network.advanceTime(Duration.ofMillis(100));
+            }
+            isOpen = !slowConnection.isClosed;
+        }
+
+        assertThat(isOpen).as("attempts that outlast a slow login").isTrue();
+    }
+
+    @Test
     void timesLoginFromEndOfHandshake() {
         connection.handler.onClose("reset");
         FakeNetwork.FakeConnection slowConnection = network.waitForConnection();
