@@ -117,7 +117,8 @@ public record BackupWriter(
                     storedItems.addSubtotal(items.stored());
                     savedItems.addSubtotal(items.saved());
                 }
-                manifest = createManifest(initial.createdAt(), initial.getHostTime(), storedItems);
+                manifest = createManifest(
+                        initial.createdAt(), initial.getHostTime(), initial.worldTimeMillis(), storedItems);
                 manifest.writeTo(directory);
                 digests.put(Manifest.FILE_NAME, Digests.computeDigest(manifest.formatText()));
                 var backup = new Backup(checksums);
@@ -145,8 +146,11 @@ public record BackupWriter(
                 .anyMatch(entry -> !entry.equals(partialDirectory) && !entry.endsWith("lost+found"))) {
             throw new BackupException("output directory is not empty: output=" + directory);
         }
-        Manifest manifest =
-                createManifest(snapshot.head().getTime().toString(), snapshot.hostTime(), new ItemCounter());
+        Manifest manifest = createManifest(
+                snapshot.head().getTime().toString(),
+                snapshot.hostTime(),
+                snapshot.head().worldMillis(),
+                new ItemCounter());
         new BackupProgress(partialDirectory, source).recordStart(manifest);
         return manifest;
     }
@@ -159,7 +163,7 @@ public record BackupWriter(
         DurableFiles.syncDirectory(directory);
     }
 
-    private Manifest createManifest(String createdAt, HostTime hostTime, ItemCounter counter) {
+    private Manifest createManifest(String createdAt, HostTime hostTime, long worldMillis, ItemCounter counter) {
         return new Manifest(
                 Manifest.FORMAT_VERSION,
                 createdAt,
@@ -168,7 +172,7 @@ public record BackupWriter(
                 hostTime.uptimeMillis(),
                 snapshot.head().createWitness(snapshot.position()).incarnation(),
                 snapshot.getRolloutNumber(),
-                snapshot.head().worldMillis(),
+                worldMillis,
                 snapshot.getClusterVersion(),
                 snapshot.world(),
                 counter.toCensus(snapshot.position()));

@@ -13,11 +13,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /** Adds change files to a series. One thread may extend the series while another fills a gap. */
 final class ChangeWriter {
     /** The end of a change file or a full backup, from which a range continues. */
     private record Start(long position, long millis, RolloutStart plugins) {}
+
+    /** The readings at the position up to which one or more files are saved. The version is read after the records. */
+    private record End(
+            long position, long millis, HostTime hostTime, long worldMillis, IntSupplier clusterVersionSource) {
+        static End of(LogHead head, HostTime hostTime, IntSupplier clusterVersionSource) {
+            return new End(head.position(), head.wallClockMillis(), hostTime, head.worldMillis(), clusterVersionSource);
+        }
+    }
 
     private final ChangeSource source;
     private final BackupSeries series;
@@ -40,16 +49,15 @@ final class ChangeWriter {
 
     /** Saves the changes up to {@code head}. If those before the last full backup are unavailable, it leaves a gap. */
     void saveChanges(List<Backup> fullBackups, LogHead head, HostTime hostTime) throws IOException {
-        Start start = findStart(fullBackups.getFirst(), head.position());
         try {
-            extendSeries(start, head, hostTime);
+            extendFromBase(fullBackups.getFirst(), head, hostTime);
         } catch (BackupException | ClusterException e) {
             Backup lastFull = fullBackups.getLast();
             if (findStart(fullBackups.getFirst(), head.position()).position()
                     >= lastFull.getManifest().getPosition()) {
                 throw e;
             }
-            extendSeries(findStart(lastFull, head.position()), head, hostTime);
+            extendFromBase(lastFull, head, hostTime);
         }
         endMillis = head.wallClockMillis();
         // Reads nothing, and updates the store's metric.
@@ -62,23 +70,56 @@ final class ChangeWriter {
         LogHead head = source.fetchHead();
         requireWitness(head, manifest.getWitness());
         Start start = findStart(previous, manifest.getPosition() - 1);
+        Optional<FinalizationPoint> finalization = FinalizationPoint.findPoint(source, start.position(), head)
+                .filter(point -> point.head().position() < manifest.getPosition());
+        if (finalization.isPresent()) {
+            LogHead earlierHead = finalization.get().head();
+            saveGapFiles(
+                    start,
+                    earlierHead,
+                    listRollouts(start, earlierHead),
+                    End.of(earlierHead, finalization.get().hostTime(), finalization.get()::clusterVersion));
+            start = findStart(previous, manifest.getPosition() - 1);
+        }
         List<RolloutStart> rollouts = listRollouts(start, head);
         rollouts.subList(1, rollouts.size()).removeIf(rollout -> rollout.earliestPosition() >= manifest.getPosition());
         RolloutStart nextPlugins = archivePlugins(next);
         if (!nextPlugins.isSameRollout(rollouts.getLast())) {
             rollouts.add(nextPlugins.withEarliestPosition(start.position()));
         }
+        saveGapFiles(
+                start,
+                head,
+                rollouts,
+                new End(
+                        manifest.getPosition(),
+                        manifest.getCreationTime().toEpochMilli(),
+                        manifest.getHostTime(),
+                        manifest.worldTimeMillis() > 0 ? manifest.worldTimeMillis() : head.worldMillis(),
+                        manifest::clusterVersion));
+    }
+
+    private void saveGapFiles(Start start, LogHead head, List<RolloutStart> rollouts, End end) throws IOException {
         saveJars(rollouts);
-        for (ChangeFile.Range range : splitRange(
-                head, start, manifest.getPosition(), manifest.getCreationTime().toEpochMilli())) {
-            saveFile(
-                    ".partial-gap",
-                    ChangeFile.formatName(range.endPosition()),
-                    range,
-                    head,
-                    rollouts,
-                    Optional.of(manifest.getHostTime()).filter(_ -> range.endPosition() == manifest.getPosition()));
+        for (ChangeFile.Range range : splitRange(head, start, end.position(), end.millis())) {
+            saveFile(".partial-gap", ChangeFile.formatName(range.endPosition()), range, head, rollouts, end);
         }
+    }
+
+    /** Ends a file at a finalization, so that the moments before it keep their cluster version. */
+    private void extendFromBase(Backup base, LogHead head, HostTime hostTime) throws IOException {
+        Start start = findStart(base, head.position());
+        Optional<FinalizationPoint> finalization = FinalizationPoint.findPoint(source, start.position(), head)
+                .filter(point -> point.clusterVersion() < source.getClusterVersion());
+        if (finalization.isPresent()) {
+            extendSeries(
+                    start,
+                    finalization.get().head(),
+                    finalization.get().hostTime(),
+                    finalization.get()::clusterVersion);
+            start = findStart(base, head.position());
+        }
+        extendSeries(start, head, hostTime, source::getClusterVersion);
     }
 
     /** Returns the end of the last change file up to {@code maxPosition}, or {@code base} if that is later. */
@@ -110,7 +151,8 @@ final class ChangeWriter {
     }
 
     /** Writes nothing while the plug-ins are unavailable, because a restore takes each file's rollouts as complete. */
-    private void extendSeries(Start start, LogHead head, HostTime hostTime) throws IOException {
+    private void extendSeries(Start start, LogHead head, HostTime hostTime, IntSupplier clusterVersionSource)
+            throws IOException {
         // A time ahead of the log's is from a wrong clock.
         endMillis = start.millis() <= head.wallClockMillis() ? start.millis() : 0;
         List<RolloutStart> rollouts = listRollouts(start, head);
@@ -124,13 +166,7 @@ final class ChangeWriter {
         saveJars(rollouts);
         for (ChangeFile.Range range : splitRange(head, start, head.position(), head.wallClockMillis())) {
             String name = ChangeFile.formatNextName(series.listChangeFiles(), range);
-            saveFile(
-                    ".partial",
-                    name,
-                    range,
-                    head,
-                    rollouts,
-                    Optional.of(hostTime).filter(_ -> range.endPosition() == head.position()));
+            saveFile(".partial", name, range, head, rollouts, End.of(head, hostTime, clusterVersionSource));
         }
     }
 
@@ -189,13 +225,9 @@ final class ChangeWriter {
 
     /** The file gets its name once it is durable, and the log is known not to have been rolled back during the reads. */
     private void saveFile(
-            String partialName,
-            String name,
-            ChangeFile.Range range,
-            LogHead head,
-            List<RolloutStart> rollouts,
-            Optional<HostTime> endHostTime)
+            String partialName, String name, ChangeFile.Range range, LogHead head, List<RolloutStart> rollouts, End end)
             throws IOException {
+        Optional<HostTime> endHostTime = Optional.of(end.hostTime()).filter(_ -> range.endPosition() == end.position());
         Path partialFile = series.getChangeDirectory().resolve(partialName);
         QualifiedPosition witness = head.createWitness(range.endPosition());
         ChangeFile.writeFile(
@@ -205,13 +237,13 @@ final class ChangeWriter {
                 new ChangeFile.Origin(
                         witness.incarnation(),
                         rollouts,
-                        head.worldMillis(),
+                        end.worldMillis(),
                         Optional.of(source.fetchArrivalTimes(range.afterPosition(), range.endPosition())),
                         endHostTime
                                 .filter(time -> time.agreesWith(head.wallClockMillis()))
                                 .map(_ -> head.clockId())),
                 endHostTime,
-                source::getClusterVersion,
+                end.clusterVersionSource(),
                 source.getThreadCount(),
                 (partition, consumer) -> readPartition(partition, range, consumer),
                 (headerDigest, pageListDigest) -> ChangeSignature.createText(

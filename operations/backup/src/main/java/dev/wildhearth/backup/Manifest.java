@@ -49,7 +49,7 @@ public record Manifest(
     static final int FORMAT_VERSION = 3;
 
     /** Writes record components only, and no derived property. */
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
+    static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
             .build();

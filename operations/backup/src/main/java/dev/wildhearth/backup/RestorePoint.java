@@ -46,17 +46,18 @@ public final class RestorePoint {
     /** The files whose times have selected this point. */
     private final List<ChangeFile.Reference> timeEvidence;
 
-    private RestorePoint(Backup base, List<ChangeFile> changeFiles, long position, PluginChoice plugins) {
-        this(base, changeFiles, position, plugins, List.of());
-    }
+    /** The time that has selected this point, 0 for a position, or the highest value for the backup's end. */
+    private final long minLogMillis;
 
     private RestorePoint(
             Backup base,
             List<ChangeFile> changeFiles,
             long position,
             PluginChoice plugins,
-            List<ChangeFile.Reference> timeEvidence) {
+            List<ChangeFile.Reference> timeEvidence,
+            long minLogMillis) {
         this.timeEvidence = timeEvidence;
+        this.minLogMillis = minLogMillis;
         this.base = base;
         this.changeFiles = changeFiles;
         this.position = position;
@@ -73,7 +74,9 @@ public final class RestorePoint {
                 base,
                 changeFiles,
                 position,
-                selectPlugins(changeFiles, start -> PluginChoice.getStatus(start, position)));
+                selectPlugins(changeFiles, start -> PluginChoice.getStatus(start, position)),
+                List.of(),
+                0);
     }
 
     /** Also has the plug-ins that were deployed after the batch at {@code position}, where {@code changeFiles} end. */
@@ -86,18 +89,20 @@ public final class RestorePoint {
                         changeFiles,
                         start -> start.position() <= position
                                 ? PluginChoice.Status.STARTED
-                                : PluginChoice.getStatus(start, position)));
+                                : PluginChoice.getStatus(start, position)),
+                List.of(),
+                Long.MAX_VALUE);
     }
 
     /** Selects {@code version} where the backup does not record which of several versions ran. */
     public RestorePoint withPluginVersion(String version) throws IOException {
         return plugins.candidates().isEmpty() && base.computePluginVersion().equals(version)
                 ? this
-                : withTimeResult(plugins.selectVersion(version), timeEvidence);
+                : withTimeResult(plugins.selectVersion(version), timeEvidence, minLogMillis);
     }
 
-    RestorePoint withTimeResult(PluginChoice newPlugins, List<ChangeFile.Reference> newEvidence) {
-        return new RestorePoint(base, changeFiles, position, newPlugins, newEvidence);
+    RestorePoint withTimeResult(PluginChoice newPlugins, List<ChangeFile.Reference> newEvidence, long requestedMillis) {
+        return new RestorePoint(base, changeFiles, position, newPlugins, newEvidence, requestedMillis);
     }
 
     public Backup getBase() {
@@ -106,9 +111,8 @@ public final class RestorePoint {
 
     /** Returns the world time from which a restored world continues, or 0 if the backup has none. */
     long getWorldMillis() throws IOException {
-        long worldMillis = changeFiles.stream()
-                .mapToLong(file -> file.header().origin().worldMillis())
-                .reduce(base.getManifest().worldTimeMillis(), Math::max);
+        long worldMillis =
+                WorldTimeEstimate.computeWorldMillis(base.getManifest(), changeFiles, position, minLogMillis);
         return worldMillis > 0 ? worldMillis : base.readInitialWorldMillis();
     }
 

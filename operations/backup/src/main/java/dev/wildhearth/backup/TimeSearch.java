@@ -126,7 +126,7 @@ final class TimeSearch {
                 ? Optional.empty()
                 : Optional.of(series.findPoint(results.getFirst().position())
                         .withTimeResult(
-                                results.getFirst().plugins(), results.getFirst().evidence()));
+                                results.getFirst().plugins(), results.getFirst().evidence(), millis));
     }
 
     boolean startsAfterTime() {

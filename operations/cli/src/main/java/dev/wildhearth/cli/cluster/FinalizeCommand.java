@@ -1,11 +1,17 @@
 package dev.wildhearth.cli.cluster;
 
+import dev.wildhearth.backup.ClusterSource;
+import dev.wildhearth.backup.FinalizationPoint;
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.ClusterVersions;
 import dev.wildhearth.runtime.Release;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.upgrade.Finalizer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +37,9 @@ final class FinalizeCommand implements Runnable {
                         "nodes run a later release; run the command from its archive: release=%s supported_versions=%s highest_version=%d"
                                 .formatted(Release.CURRENT.name(), Release.CURRENT.formatRange(), highestVersion));
             }
+            if (versions.findActiveVersion().orElse(version) < version) {
+                recordFinalizationPoint(cluster, version);
+            }
             Finalizer.Result result = new Finalizer(cluster.getAdminContext(), version)
                     .finalizeVersion()
                     .join();
@@ -38,6 +47,19 @@ final class FinalizeCommand implements Runnable {
                 throw new ClusterException(describeFailure(result, version));
             }
             directoryOption.getOutput().printf("The cluster version is %d.%n", version);
+        }
+    }
+
+    /** A failure does not stop the finalization, which needs neither a log leader nor a writable directory. */
+    private void recordFinalizationPoint(Cluster cluster, int version) {
+        try {
+            FinalizationPoint.recordPoint(new ClusterSource(cluster, OptionalLong.empty(), (_, _, _) -> {}), version);
+        } catch (IOException | UncheckedIOException | ClusterException | ConfigurationException e) {
+            directoryOption
+                    .getOutput()
+                    .println(
+                            "Warning: moments that `backup follow` has not saved yet will restore with the new version: "
+                                    + e.getMessage());
         }
     }
 
