@@ -163,11 +163,16 @@ class CpuOverloadTest {
     @Test
     @KnownBug(id = "hang-29", failure = "failures near the capacity")
     void refusesNoEditAfterOutageNearCapacity() {
+        // Whether an edit is refused at one rate depends on the timing of every message.
+        List.of(750, 770, 790, 810).forEach(CpuOverloadTest::assertOutageRefusesNoEdit);
+    }
+
+    private static void assertOutageRefusesNoEdit(int editsPerSecond) {
         try (var cluster = new TestCluster()) {
             var load = new OpenLoopLoad(cluster, PLAYER_COUNT);
             slowDownRole(cluster, Role.WORKER);
 
-            OpenLoopLoad.Phase phase = load.startPhase(750, Duration.ofSeconds(20));
+            OpenLoopLoad.Phase phase = load.startPhase(editsPerSecond, Duration.ofSeconds(20));
             cluster.runMillis(2000);
             cluster.servers.getNodes(Role.COMMITLOG).forEach(ClusterNode::pauseProcess);
             cluster.runMillis(3000);
