@@ -16,3 +16,7 @@ The other options were rejected by reasoning, and not built.
 | Dropping an entity's outdated changes from the queue | An entity that changes faster than the queue moves could wait for ever. Its latest version takes the index of its oldest change instead. |
 
 A frame can now end between the two halves of a crossing. The entity then stays in its old chunk, in transit, until its arrival has been sent.
+
+**What the first version missed.** On real processes it still had replies of 7.8 s behind entities in one run, and 2.2 s behind messages, both on an overloaded machine.
+This output keeps a small queue, so the round trip without a queue is measured again every 3 s, and that measurement waited behind output that no receipt request had followed.
+The output now pauses for it, and each limited flush of it requests a receipt. The pause alone changed nothing in simulation. With both, the p99 on 128 kbit/s fell from 782 ms to below 600 (`buildsNoQueueWhileMessagesFillLink`).

@@ -128,6 +128,25 @@ class SlowLinkOutputTest {
     @Test
     void pacesGameMessages() {
         player.logIn(SETTINGS).startEditing();
+        startMessages();
+
+        assertRepliesAndChunksArrive();
+        assertThat(player.view.received.getGameMessagesCount()).isGreaterThan(500);
+    }
+
+    /** Messages alone keep the link busy while its round trip without a queue is measured again. */
+    @Test
+    void buildsNoQueueWhileMessagesFillLink() {
+        player.link.bytesPerSecond = BYTES_PER_SECOND / 2;
+        player.link.roundTrip = Duration.ofMillis(2);
+        player.logIn(SETTINGS).waitForChunks(VIEW_CHUNK_COUNT);
+        startMessages();
+        player.startEditing();
+
+        assertThat(player.measureReplyMillis(() -> fixture.runMillis(60_000))).isLessThan(600);
+    }
+
+    private void startMessages() {
         NodeContext worker =
                 fixture.simulation.addNode(new NodeId(Role.WORKER, 3)).start();
         var connection = worker.network()
@@ -144,9 +163,6 @@ class SlowLinkOutputTest {
                         Duration.ofMillis(11),
                         () -> connection.send(new MessageProtocol.Publications(List.of(new MessageProtocol.Publication(
                                 ResourceId.ofPlayer(2), fixture.log.getPosition() + 1, List.of(line))))));
-
-        assertRepliesAndChunksArrive();
-        assertThat(player.view.received.getGameMessagesCount()).isGreaterThan(500);
     }
 
     @Test

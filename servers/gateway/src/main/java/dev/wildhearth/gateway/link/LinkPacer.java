@@ -64,6 +64,9 @@ public final class LinkPacer {
     /** Whether a limit has left something of the latest flush unsent. */
     private boolean isFlushLimited;
 
+    /** Whether the latest flush has written output that counts against the shared capacity. */
+    private boolean hasSharedOutput;
+
     /** Whether the link has left snapshots of the latest load unsent. */
     private boolean areSnapshotsWaiting;
 
@@ -91,6 +94,7 @@ public final class LinkPacer {
         flushNanos = nowNanos;
         flushStartOffset = sentBytes;
         isFlushLimited = false;
+        hasSharedOutput = false;
         if (needsBaseReceiptRequest && !hasPendingReceiptRequests) {
             needsBaseReceiptRequest = false;
             sendReceiptRequest();
@@ -117,10 +121,13 @@ public final class LinkPacer {
             return Long.MAX_VALUE;
         }
         long freeBytes = hasPendingReceiptRequests ? computeFreeWindowBytes() : estimator.computeWindowBytes();
-        return sharedExcessBytes > 0 ? 0 : freeBytes + SHARED_HEADROOM_BYTES;
+        // A base round trip that included this output's queue would enlarge the window, and so that queue.
+        boolean needsEmptyQueue = needsBaseReceiptRequest && hasPendingReceiptRequests;
+        return sharedExcessBytes > 0 || needsEmptyQueue ? 0 : freeBytes + SHARED_HEADROOM_BYTES;
     }
 
     public void recordSharedOutput(int byteCount) {
+        hasSharedOutput |= byteCount > 0;
         if (areSnapshotsWaiting) {
             sharedExcessBytes += byteCount;
         }
@@ -163,9 +170,11 @@ public final class LinkPacer {
     }
 
     public void finishFlush() {
+        // Shared output comes in small pieces. Any that no request follows would be queued ahead of a base request.
+        long limitedSpacingBytes = hasSharedOutput ? 0 : MIN_RECEIPT_REQUEST_SPACING_BYTES;
         boolean isReceiptRequestDue = sentBytes > flushStartOffset
                 && sentBytes - receiptRequestOffset
-                        >= (isFlushLimited ? MIN_RECEIPT_REQUEST_SPACING_BYTES : receiptRequestSpacingBytes);
+                        >= (isFlushLimited ? limitedSpacingBytes : receiptRequestSpacingBytes);
         if (isReceiptRequestDue
                 && !(needsBaseReceiptRequest && hasPendingReceiptRequests)
                 && pendingReceiptRequests.size() < MAX_PENDING_RECEIPT_REQUESTS) {
