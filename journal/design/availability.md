@@ -20,7 +20,7 @@ What a node can know by itself also changes its state, so that `/ready` and the 
 **Wrong guesses.** The first version checked majorities, the leaders' clients and the copies. `StatusAgreementTest` refuted it in 8 of 100 seeds, for two reasons.
 A worker needs a majority of the lock replicas for its probes, and not only the leader. And an idle gateway did not reconnect to workers, so it
 could not know that it had lost them. With both corrected, 100 of 100 seeds pass.
-The guard at first also admitted any stop while the answer was "no". At a load average near 200, `SeveralHostsIT` then stopped the second of three lock replicas. A group
+The guard at first also admitted any stop while the answer was "no". At a load average near 200, `SeveralHostsIT` once stopped the second of three lock replicas. That run deleted its logs, so this cause is inferred from the code. A group
 now counts as lost only without a majority that runs.
 
 **Limits.** A link counts as working until the transport has closed its connections, for up to 10 s. Nodes of 0.5.0 report no links, which are assumed to work.
