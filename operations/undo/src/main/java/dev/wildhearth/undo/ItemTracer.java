@@ -94,16 +94,12 @@ final class ItemTracer {
             effect.locations().stream()
                     .filter(change -> change.replacesContainer() && !change.isOverwritten())
                     .forEach(change -> restorableLocations.add(change.location()));
-        }
-        // What left a container arrived before it left, so the newest edits get the items that are still there.
-        for (EditEffect effect : effects.reversed()) {
-            supplyDeposits(effect);
             if (expectsReversals) {
                 effect.listWithdrawals()
                         .forEach(change -> addAvailableCount(change.holding(), getUnusedCount(effect, change)));
             }
         }
-        // What older reversals return serves only the edits that still lack items, in a later pass.
+        // What left a container arrived before it left, so the newest edits get the items that are still there.
         effects.reversed().forEach(this::supplyDeposits);
         var tracedEffects = new ArrayList<EditEffect>();
         for (EditEffect effect : effects) {

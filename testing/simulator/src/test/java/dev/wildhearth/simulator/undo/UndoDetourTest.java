@@ -12,6 +12,7 @@ import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
@@ -25,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -67,6 +69,13 @@ class UndoDetourTest {
         } else {
             assertThat(actual.counts()).isEqualTo(expectedCounts);
         }
+    }
+
+    /** The thief's own round trip through the cart leaves it with 28 of its 30 gold, and later holders keep the rest. */
+    @Test
+    @KnownBug(id = "undo-58", failure = "\"cart type 14\"=28L")
+    void selectedRoundTripLeavesTheCartWhole() {
+        detourChangesNoHoldersResult(Command.UNDO_PLAYER, 33);
     }
 
     private static Map<String, Long> sumOtherPlayers(Map<String, Long> counts) {
