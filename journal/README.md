@@ -26,6 +26,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Foreign data directories](design/directory-identity.md)
 - [Verdicts across releases and replicas (A21), and heap budgets (A6)](design/verdict-hash.md)
 - [Independent review of quorums, identity, membership and verdicts](design/consensus-review.md)
+- [Links that drop only large packets](design/padded-keepalives.md)
 - [Failover time](design/failover.md)
 - [Power loss of all servers](design/total-power-loss.md)
 - [Commit log: unflushed records are replicated state](design/commit-log.md)
@@ -74,6 +75,7 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Limits that belong to the player](design/gateway-limits.md)
 - [TLS handshakes in a burst](design/handshakes.md)
 - [Pacing a connection by its receipts](design/link-pacing.md)
+- [One capacity for the output that others control](design/shared-link-capacity.md)
 - [Less data per player](design/less-data.md)
 - [Loading views](design/view-loads.md)
 - [A reply carries its effect](design/reply-effects.md)
@@ -123,6 +125,8 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Interceptors, block events, content, terrain and movement](design/game-extensions.md)
 - [Named records, queries, messages and plug-in rollouts](design/records-and-rollouts.md)
 - [Entities](design/entities.md)
+- [Login and logout rules](design/player-sessions.md)
+- [Limits on steps](design/step-limits.md)
 - [The load of 30,000 mobs](design/entity-load.md)
 - [Containing plug-in rules without a change of thread](design/plug-in-isolation.md)
 - [Rules that do not terminate](design/rule-timeouts.md)
@@ -134,10 +138,14 @@ An entry describes the code of its time, so names and paths may have changed sin
 - [Operator commands under crashes, concurrency and supervisors](design/operator-commands.md)
 - [Files that change under a running node](design/reloaded-files.md)
 - [Upgrades without a stop](design/rolling-upgrades.md)
+- [One answer for status and the guards](design/availability.md)
+- [Tools are no witnesses](design/tools-are-no-witnesses.md)
 - [Backup and restore](design/backup.md)
 - [Continuous backups, and restores to a moment](design/continuous-backup.md)
+- [Signing a continuous backup](design/signed-changes.md)
 - [The speed of backups and restores](design/backup-speed.md)
 - [Undo and running machines](design/undo.md)
+- [Checking an undo's whole result](design/undo-whole-plan.md)
 - [Import and export](design/import-export.md)
 - [Erasing a player](design/player-erasure.md)
 - [The console's connection to the cluster](design/console.md)
@@ -176,6 +184,11 @@ Each file in [`bugs/`](bugs) is named by the bug's id, such as `store-24.md`, an
 | `gateway` | Gateways' sockets |
 | `rule` | Plug-ins and the rule API |
 | `access` | Authentication, bans and quotas |
+| `entity` | Entities and their examples |
+| `erasure` | Erasing players |
+| `import` | Imports and exports |
+| `upgrade` | Cluster versions |
+| `view` | Stale views |
 | `operator` | Commands, configuration and deployment |
 | `console` | The web console |
 | `hang` | Stalls, overload and slow recovery |
