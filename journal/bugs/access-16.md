@@ -16,3 +16,10 @@ Spawn, login and logout rules were free as well. They now have a budget for each
 **Limit.** An update has no author, so water in several areas uses several budgets. The audit trail is finite, so load within the budgets still shortens the retention of steps.
 
 **Test.** `StepLimitTest.stepsShareTheirBudget` fails without the fix, for each kind of step, and so does `SessionRuleCostTest`.
+
+**Two faults of the first fix,** found by another model-run tester:
+
+- Machines that were set again before each step wrote 1,276 KiB/s instead of 200, because a new machine's owner was unknown at its admission. The run now asks for that owner's budget before the rule starts.
+- Beyond a budget, 37 of 50 machines with a period of 20 ticks never ran, because any tick without a due step ended the round. A round now stays open while a refused source waits, for up to 30 s after its last request.
+
+`StepLimitTest.machinesThatAreSetAgainMeetTheirOwnersBudget` and `stepsWithAPeriodTakeTurns` show them.

@@ -26,6 +26,7 @@ final class MachineStep extends ScheduledStep {
     private final ScheduledMachine scheduled;
     private final long tick;
     private PreparedEdit edit;
+    private boolean exceedsOwnerBudget;
 
     /** The machine from which {@link #edit} was prepared. */
     private @Nullable Machine preparedMachine;
@@ -131,14 +132,18 @@ final class MachineStep extends ScheduledStep {
     }
 
     private boolean tryRunRule(Machine machine) {
-        ExecutionResult result = context.rules().executeEdit(edit, scheduled.entry.chunkId());
+        ExecutionResult result = context.rules().executeStep(edit, scheduled.entry.chunkId(), this::tryAdmitOwner);
         switch (result) {
             case ExecutionResult.Applied applied
             when applied.isIdle() -> finishStep(getMetrics().idle());
             case ExecutionResult.Applied applied -> commitStep(machine, applied);
             case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
             case ExecutionResult.Deferred() -> {
-                finishStep(getMetrics().skipped());
+                if (exceedsOwnerBudget) {
+                    skipStep();
+                } else {
+                    finishStep(getMetrics().skipped());
+                }
                 return true;
             }
             case ExecutionResult.Incomplete() -> {
@@ -152,6 +157,15 @@ final class MachineStep extends ScheduledStep {
             suspensions.clearFaults(scheduled);
         }
         return true;
+    }
+
+    /** Only a run shows the owner, so the step of a new machine was admitted against another budget. */
+    private boolean tryAdmitOwner(long ownerId) {
+        if (ownerId != scheduled.ownerId) {
+            scheduled.ownerId = ownerId;
+            exceedsOwnerBudget = !context.limiter().budgets.tryAdmit(getPayer(ownerId), getSource());
+        }
+        return !exceedsOwnerBudget;
     }
 
     private void commitStep(Machine machine, ExecutionResult.Applied applied) {

@@ -1,6 +1,8 @@
 package dev.wildhearth.worker.machine;
 
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -9,19 +11,43 @@ import org.jspecify.annotations.Nullable;
  * of it. Its last part is therefore reserved for the sources that have had no step in the current round.
  */
 final class RoundRobinGate {
+    /** A waiting source that asks no more within this time, such as a removed machine, no longer keeps the round open. */
+    private static final int MAX_WAITING_TICKS = 600;
+
     private final Set<Object> admittedSources = new HashSet<>();
+
+    /** The sources that have had only refusals in this round, by the tick of the last one, in ascending order. */
+    private final SequencedMap<Object, Long> waitingSources = new LinkedHashMap<>();
+
+    private long tickCount;
     private boolean wasExhausted;
 
     /** {@code source} is a machine, an entity or a chunk's block updates, or null if its step was admitted before. */
     boolean tryAdmit(@Nullable Object source, long remainingAmount, long reservedAmount) {
-        wasExhausted |= remainingAmount <= 0;
-        return remainingAmount > reservedAmount
-                || (remainingAmount > 0 && (source == null || admittedSources.add(source)));
+        if (remainingAmount <= 0) {
+            wasExhausted = true;
+            if (source != null && !admittedSources.contains(source)) {
+                waitingSources.putLast(source, tickCount);
+            }
+            return false;
+        }
+        if (source == null) {
+            return true;
+        }
+        if (!waitingSources.isEmpty()) {
+            waitingSources.remove(source);
+        }
+        return remainingAmount > reservedAmount || admittedSources.add(source);
     }
 
-    /** A round ends with the first tick in which the allowance sufficed for all sources that it had not admitted yet. */
+    /** A round ends with the first tick in which the allowance sufficed, once no source waits for its turn. */
     void finishTick() {
-        if (!wasExhausted) {
+        tickCount++;
+        while (!waitingSources.isEmpty()
+                && tickCount - waitingSources.firstEntry().getValue() > MAX_WAITING_TICKS) {
+            waitingSources.pollFirstEntry();
+        }
+        if (!wasExhausted && waitingSources.isEmpty()) {
             admittedSources.clear();
         }
         wasExhausted = false;

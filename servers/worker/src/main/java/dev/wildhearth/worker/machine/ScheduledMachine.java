@@ -9,7 +9,7 @@ final class ScheduledMachine {
 
     /** The label seen by the last step. The index does not hold it. */
     String label = "unknown";
-    /** The owner in the last step that changed something, or 0. */
+    /** The owner that the last run has shown, or 0. */
     long ownerId;
 
     /** At most one step of a machine waits or is uncommitted, so a backlog cannot build up. */

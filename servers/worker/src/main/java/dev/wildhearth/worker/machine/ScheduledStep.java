@@ -97,9 +97,5 @@ abstract class ScheduledStep extends PendingEdit implements BatchedEdit {
                         applied.changes().size(),
                         ownerId));
         context.limiter().budgets.chargeBytes(getPayer(ownerId), logBytes);
-        if (ownerId != getExpectedOwnerId()) {
-            // A machine that is new in each step would otherwise never meet a budget.
-            context.limiter().budgets.chargeBytes(getPayer(getExpectedOwnerId()), logBytes);
-        }
     }
 }

@@ -18,6 +18,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs rules on the resources that a session has leased, and gives them that session's unique item ids. */
@@ -42,6 +43,7 @@ public final class RuleRunner implements Environment {
     private final Map<PreparedEdit, ExecutionResult> pendingRejections = new WeakHashMap<>();
 
     private boolean hasDiscardedResource;
+    private @Nullable LongPredicate ownerFilter;
     private long uniqueItemCount;
 
     public RuleRunner(
@@ -69,6 +71,16 @@ public final class RuleRunner implements Environment {
 
     public Engine getEngine() {
         return engine;
+    }
+
+    /** Like {@link #executeEdit}, for a machine's step. It is deferred unless the machine's owner passes {@code newOwnerFilter}. */
+    public ExecutionResult executeStep(PreparedEdit edit, ResourceId anchorChunk, LongPredicate newOwnerFilter) {
+        ownerFilter = newOwnerFilter;
+        try {
+            return executeEdit(edit, anchorChunk);
+        } finally {
+            ownerFilter = null;
+        }
     }
 
     /** Requires {@link #hasUniqueItemIds}. */
@@ -161,6 +173,6 @@ public final class RuleRunner implements Environment {
 
     @Override
     public boolean isOwnerSuspended(long ownerId) {
-        return suspendedOwners.isSuspended(ownerId);
+        return suspendedOwners.isSuspended(ownerId) || (ownerFilter != null && !ownerFilter.test(ownerId));
     }
 }

@@ -29,10 +29,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +60,8 @@ class StepLimitTest {
     private final Map<Integer, Integer> stepCountsBySource = new HashMap<>();
 
     private BiConsumer<BlockPosition, Transaction> stepBody = (_, _) -> {};
+    private int periodTicks = 1;
+    private int phaseCount = 1;
 
     static Stream<Arguments> listKindsAndSizes() {
         return Arrays.stream(Kind.values())
@@ -81,6 +85,60 @@ class StepLimitTest {
             long budgetBytes = 1024L * costPerSecond * (BURST_SECONDS + durationSeconds);
             assertThat(countLogBytes(world) - startBytes).isBetween(budgetBytes * 3 / 4, budgetBytes * 5 / 4);
             assertThat(stepCountsBySource).as("no source starves").hasSize(sourceCount);
+        }
+    }
+
+    /** No step is due in most ticks, and the budget suffices for a quarter of the due ones. */
+    @ParameterizedTest
+    @CsvSource({"PLAYER_MACHINE, 1", "PLAYER_MACHINE, 2", "PLAYER_ENTITY, 1"})
+    void stepsWithAPeriodTakeTurns(Kind kind, int phaseCount) {
+        int sourceCount = 32;
+        periodTicks = 20;
+        this.phaseCount = phaseCount;
+        try (ScriptedWorld world = startWorld(createSettings(64))) {
+            startSources(world, kind, sourceCount);
+            stepBody = createBlockDataWriter(4000);
+            world.cluster.runMillis(10_000);
+            stepCountsBySource.clear();
+
+            world.cluster.runMillis(15_000);
+
+            assertThat(stepCountsBySource).as("no source starves").hasSize(sourceCount);
+        }
+    }
+
+    /** A worker learns a machine's owner only in its first step. */
+    @Test
+    void machinesThatAreSetAgainMeetTheirOwnersBudget() {
+        int playerCostPerSecond = 16;
+        int durationSeconds = 10;
+        periodTicks = 10;
+        WorkerLimits limits = SimulationSettings.DEFAULTS.worker().limits();
+        try (ScriptedWorld world = startWorld(TestCluster.createSettings(
+                1,
+                new WorkerLimits(
+                        limits.editBytes(),
+                        limits.machineCount(),
+                        playerCostPerSecond,
+                        1 << 20,
+                        1 << 20,
+                        limits.quotas())))) {
+            startSources(world, Kind.PLAYER_MACHINE, 4);
+            stepBody = createBlockDataWriter(20_000);
+            long startBytes = countLogBytes(world);
+
+            for (int index = 1; index <= 2 * durationSeconds; index++) {
+                int phaseTicks = index % periodTicks;
+                world.saveEdit(
+                        OWNER_ID,
+                        transaction -> IntStream.range(0, 4)
+                                .forEach(sourceIndex -> transaction.setMachine(
+                                        ScriptedWorld.createPosition(3 * sourceIndex), createMachine(phaseTicks))));
+                world.cluster.runMillis(500);
+            }
+
+            long budgetBytes = 1024L * playerCostPerSecond * (BURST_SECONDS + durationSeconds);
+            assertThat(countLogBytes(world) - startBytes).isBetween(budgetBytes / 2, budgetBytes * 5 / 4);
         }
     }
 
@@ -203,7 +261,7 @@ class StepLimitTest {
                 BlockPosition position = ScriptedWorld.createPosition(16 * index);
                 world.saveEdit(ScriptedWorld.ADMIN_ID, transaction -> {
                     transaction.getBlockData(position).setValue("large", new byte[7 << 19]);
-                    transaction.setMachine(position, createMachine());
+                    transaction.setMachine(position, createMachine(0));
                 });
             }
             world.cluster.waitUntil(() -> stepCountsBySource.size() == chunkCount);
@@ -272,7 +330,7 @@ class StepLimitTest {
             registry.addEntityRule(
                     MACHINE_RULE_ID + 1,
                     MOB,
-                    1,
+                    periodTicks,
                     128,
                     (mob, transaction) -> runStep(mob.getBlockPosition(), transaction));
             registry.addBlockRule(MACHINE_RULE_ID + 2, Set.of(CLOCK_BLOCK), (position, transaction) -> {
@@ -295,7 +353,8 @@ class StepLimitTest {
             for (int index = 0; index < sourceCount; index++) {
                 BlockPosition position = ScriptedWorld.createPosition(3 * index);
                 switch (kind) {
-                    case PLAYER_MACHINE, AREA_MACHINE -> transaction.setMachine(position, createMachine());
+                    case PLAYER_MACHINE, AREA_MACHINE ->
+                        transaction.setMachine(position, createMachine(index % phaseCount));
                     case PLAYER_ENTITY, AREA_ENTITY -> transaction.spawnEntity(MOB, EntityPosition.ofBlock(position));
                     case BLOCK_UPDATE -> transaction.setBlock(position, CLOCK_BLOCK);
                 }
@@ -304,8 +363,12 @@ class StepLimitTest {
         world.cluster.waitUntil(() -> stepCountsBySource.size() == sourceCount);
     }
 
-    private static Machine createMachine() {
-        return new Machine(MACHINE_RULE_ID, "writer", new Machine.Schedule(1, 0), PluginAssembly.encodePayload(0));
+    private Machine createMachine(int phaseTicks) {
+        return new Machine(
+                MACHINE_RULE_ID,
+                "writer",
+                new Machine.Schedule(periodTicks, phaseTicks),
+                PluginAssembly.encodePayload(0));
     }
 
     private static BiConsumer<BlockPosition, Transaction> createBlockDataWriter(int valueBytes) {
