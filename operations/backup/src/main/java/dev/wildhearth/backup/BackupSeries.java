@@ -295,6 +295,10 @@ public record BackupSeries(Path directory) {
             if (file.header().instanceId() != manifest.world().instanceId()) {
                 throw new BackupException("change file belongs to another world: file=" + path);
             }
+            if (file.getRange().endPosition() != ChangeFile.parseEndPosition(path)) {
+                throw new BackupException("change file was renamed or altered: file=%s header_end_position=%d"
+                        .formatted(path, file.getRange().endPosition()));
+            }
             if (file.getRange().afterPosition() > position) {
                 return new ChainEnd(position, true, damage);
             }

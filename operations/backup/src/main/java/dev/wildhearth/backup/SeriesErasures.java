@@ -21,8 +21,9 @@ record SeriesErasures(Path directory, long instanceId) {
      *
      * @param trustedList empty if neither file can be used
      * @param unsignedIds those that only the unsigned file has, and that anyone may have added
+     * @param isUnverified whether {@code trustedList} is the unsigned file of release 0.5.0
      */
-    record Contents(Optional<ErasureList> trustedList, SortedSet<Long> unsignedIds) {}
+    record Contents(Optional<ErasureList> trustedList, SortedSet<Long> unsignedIds, boolean isUnverified) {}
 
     /** Adds {@code erasedIds}. It signs no id that it has read without the signature of {@code source}. */
     void addIds(Set<Long> erasedIds, ClusterDirectory source) throws IOException {
@@ -39,24 +40,25 @@ record SeriesErasures(Path directory, long instanceId) {
         ErasureList.updateList(directory, instanceId, list -> list.withConfirmedIds(erasedIds));
     }
 
-    /** Without {@code requiresSignature}, the unsigned file counts unless {@code trust} accepts the signed one. */
-    Contents readContents(BackupTrust trust, boolean requiresSignature) throws IOException {
+    /** The unsigned file counts only if {@code trust} accepts unsigned data, or release 0.5.0 may have written the backup. */
+    Contents readContents(BackupTrust trust) throws IOException {
         // The signed file is written first, so it is read last.
         Optional<ErasureList> unsignedList = ErasureList.findList(directory)
                 .filter(list -> list.instanceIds().contains(instanceId));
         Optional<ErasureList> signedList = findSignedIds(trust)
                 .map(ids -> ErasureList.createEmpty(instanceId).withConfirmedIds(ids));
-        if (trust.acceptsUnsigned() || (signedList.isEmpty() && !requiresSignature)) {
+        if (trust.acceptsUnsigned() || (signedList.isEmpty() && !requiresSignature())) {
             return new Contents(
                     unsignedList
                             .map(list -> signedList.map(list::withRequestsOf).orElse(list))
                             .or(() -> signedList),
-                    new TreeSet<>());
+                    new TreeSet<>(),
+                    !trust.acceptsUnsigned() && unsignedList.isPresent());
         }
         var unsignedIds = new TreeSet<Long>();
         unsignedList.map(ErasureList::listAllIds).ifPresent(unsignedIds::addAll);
         signedList.map(ErasureList::listAllIds).ifPresent(unsignedIds::removeAll);
-        return new Contents(signedList, unsignedIds);
+        return new Contents(signedList, unsignedIds, false);
     }
 
     void requireNoUnsignedIds(Collection<Long> unsignedIds) throws BackupException {
@@ -68,6 +70,19 @@ record SeriesErasures(Path directory, long instanceId) {
                                     unsignedIds.size(),
                                     unsignedIds.iterator().next()));
         }
+    }
+
+    /** Reads every timeline, because whoever can write to the backup can select the full backup that a restore uses. */
+    private boolean requiresSignature() throws IOException {
+        for (BackupSeries series : new BackupTimelines(directory).listAllSeries()) {
+            if (series.listFullBackups().stream().anyMatch(Backup::requiresSignedChanges)
+                    || series.findLastChangeFile(Long.MAX_VALUE)
+                            .flatMap(ChangeFile::signature)
+                            .isPresent()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Optional<SortedSet<Long>> findSignedIds(BackupTrust trust) throws IOException {

@@ -41,7 +41,8 @@ class AlteredSeriesTest {
         SELECT_FIRST_PLUGINS,
         SHIFT_TIMES,
         ADD_ERASURE,
-        REMOVE_ERASURES
+        REMOVE_ERASURES,
+        REVERT_ERASURES
     }
 
     /** How a rewritten file is signed. */
@@ -105,7 +106,7 @@ class AlteredSeriesTest {
         BackupSeries original = series;
         var random = new SplittableRandom(1);
         int refusalCount = 0;
-        for (int round = 0; round < 48; round++) {
+        for (int round = 0; round < 54; round++) {
             series = new BackupSeries(copyDirectory(original.directory(), root.resolve("round-" + round)));
             Alteration alteration = Alteration.values()[round % Alteration.values().length];
             alterSeries(alteration, otherTimeline, random);
@@ -119,7 +120,7 @@ class AlteredSeriesTest {
                 }
             }
         }
-        assertThat(refusalCount).isBetween(48, 48 * (selections.size() - 1));
+        assertThat(refusalCount).isBetween(48, 54 * (selections.size() - 1));
     }
 
     @Test
@@ -163,6 +164,65 @@ class AlteredSeriesTest {
         assertThat(series.findLatestPoint().requireTrustedData(trust))
                 .isEqualTo(series.listChangeFiles().size());
         assertThat(describeRestore(series::findLatestPoint)).contains("[version 5]", "[1000]");
+    }
+
+    @Test
+    void refusesFileWhoseHeaderEndsBeforeItsName() throws IOException {
+        Path path = series.listChangeFiles().getFirst();
+        ChangeFile.Header header = ChangeFile.open(path).header();
+        ChangeFile.writeFile(
+                path,
+                world.getWorld(),
+                new ChangeFile.Range(0, 4, header.range().endMillis()),
+                header.origin(),
+                header.endHostTime(),
+                header::clusterVersion,
+                1,
+                (_, _) -> {},
+                (_, _) -> SignedText.parse(new byte[0]));
+        deleteSignature(path);
+
+        assertThatThrownBy(() -> describeRestore(series::findLatestPoint)).hasMessageContaining("header_end_position=4");
+    }
+
+    @Test
+    void refusesOrReportsUnsignedErasureAfterBackupOfPreviousRelease() throws IOException {
+        TestKeys.signAsPreviousRelease(series.findBase(5).getDirectory(), world.getDirectory());
+        Files.delete(series.directory().resolve(SeriesErasures.SIGNED_FILE_NAME));
+        alterSeries(Alteration.ADD_ERASURE, series, new SplittableRandom(1));
+        assertThatThrownBy(() -> findErasures(5)).hasMessageContaining("first_player_id=2000");
+
+        for (Path file : series.listChangeFiles()) {
+            deleteSignature(file);
+        }
+
+        assertThat(findErasures(5).list().listAllIds()).containsExactly(1000L, 2000L);
+        assertThat(String.join("\n", findErasures(5).messages()))
+                .contains("unconfirmed_player_ids=[1000, 2000]", "nothing proves that the backup's erasures are complete");
+        assertThat(LaterErasures.verifySeriesList(series.findLatestPoint(), series.directory(), trust))
+                .isPresent();
+    }
+
+    @Test
+    void reportsTimeUpToWhichErasuresAreComplete() throws IOException {
+        revertErasures();
+        assertThat(findErasures(7).list().listAllIds()).containsExactly(1000L);
+        assertThat(findErasures(7).messages())
+                .singleElement()
+                .asString()
+                .contains("end_time=" + world.getCurrentTime());
+
+        List<Path> files = series.listChangeFiles();
+        deleteSignature(files.getLast());
+        assertThat(findErasures(7).messages()).singleElement().asString().startsWith("Warning:");
+
+        for (Path file : files.subList(4, files.size())) {
+            Files.delete(file);
+        }
+        assertThat(findErasures(7).messages())
+                .singleElement()
+                .asString()
+                .contains("end_time=" + times.get(3).minus(Duration.ofMinutes(5)));
     }
 
     @Test
@@ -252,6 +312,17 @@ class AlteredSeriesTest {
                         states);
     }
 
+    private LaterErasures findErasures(long position) throws IOException {
+        return LaterErasures.findErasures(series.findPoint(position), series.directory(), trust, List.of(), false);
+    }
+
+    /** Writes both lists as the administrator had written them before the erasure. */
+    private void revertErasures() throws IOException {
+        Files.delete(series.directory().resolve(SeriesErasures.SIGNED_FILE_NAME));
+        Files.delete(series.directory().resolve(ErasureList.FILE_NAME));
+        new SeriesErasures(series.directory(), InMemoryWorld.WORLD.instanceId()).addIds(Set.of(), world.getDirectory());
+    }
+
     private void alterSeries(Alteration alteration, BackupSeries otherTimeline, SplittableRandom random)
             throws IOException {
         List<Path> files = series.listChangeFiles();
@@ -274,6 +345,7 @@ class AlteredSeriesTest {
                     erasures.addIds(new TreeSet<>(), otherKeys);
                 }
             }
+            case REVERT_ERASURES -> revertErasures();
             default -> rewriteFile(file, alteration, Forgery.values()[random.nextInt(Forgery.values().length)]);
         }
     }

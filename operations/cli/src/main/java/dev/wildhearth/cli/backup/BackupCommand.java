@@ -122,14 +122,14 @@ public final class BackupCommand {
             verifySeries(backupDirectory, series, trust);
         }
         series.requireUsableFullBackups();
-        LaterErasures.verifySeriesList(points.getLast(), backupDirectory, trust);
+        LaterErasures.verifySeriesList(points.getLast(), backupDirectory, trust).ifPresent(getOutput()::println);
     }
 
     private void warnOfUnsignedFiles(int fileCount) {
         if (fileCount > 0) {
             getOutput()
                     .println(
-                            "Warning: change files of release 0.5.0 or earlier have no signature, so nothing proves that they are unaltered: file_count="
+                            "Warning: change files have no signature, so nothing proves that they are unaltered; unless release 0.5.0 or earlier wrote them, they are forged: file_count="
                                     + fileCount);
         }
     }
@@ -198,6 +198,7 @@ public final class BackupCommand {
         } else {
             getOutput().printf("Read the erasures: player_count=%d sources=%s%n", playerCount, erasures.sources());
         }
+        erasures.messages().forEach(getOutput()::println);
         if (playerCount > 0) {
             getOutput()
                     .println(
