@@ -9,6 +9,7 @@ And deleting a change file without edits hid a deployment from `--time`.
 **Cause.** Signatures covered only code and the list of a full backup.
 
 **Fix.** Change files, the erasures and the progress of a full backup are signed, and a restore passes its authorities on to `backup load`. See the [design](../design/signed-changes.md).
+A second model-run tester found three gaps in that fix: a header that ended before its file's name, an unsigned list after a full backup of 0.5.0, and an earlier signed list. The design describes each.
 
 **Cost.** One signature for each change file and each partition of a full backup, and one verification for each change file of a restore. A change file grows by two entries.
 A full backup that 0.5.0 has interrupted starts again. If `backup follow` returns to 0.5.0, its files need `--accept-unsigned`.

@@ -12,3 +12,6 @@ The other roles refuse a marked directory. Trusting unmarked files in generation
 **Cost.** At its first start with this release, a worker or gateway takes the version from its peers again.
 
 **Test.** `DataDirectoryCheckTest.startsOnlyWithVersionsOfItsOwnWorld`.
+
+**A later find.** An independent, model-run tester showed that `backup load` without `--position` finalized the stores of a cluster that was restored from just before an idle finalization.
+Both points have one position, and the load took the version from its own. It now takes the restore's (`AlteredSeriesTest.loadsStoresWithClusterVersionOfRestore`).

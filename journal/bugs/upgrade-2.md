@@ -13,3 +13,6 @@ Nodes of 0.5.0 do none of that, so tools also stop sending such values. A tool's
 **Cost.** A tool fetches the whole placement from each new lock leader. A request that needs a new version fails on a wiped node until that node has met a peer.
 
 **Tests.** `ClusterVersionTest.toolChangesNoNodeThatIsBehindIt`, `refusesAdditionOfToolUntilItHasTheVersion` and `toolReturnsToVersionOfRolledBackLog`, and `RunningToolRollbackTest`.
+
+**A later find.** An independent, model-run tester showed that moments after the rollback of an idle finalization still restored as finalized, because a restore took the highest version of all its files.
+Files without records now count only as the last file (`AlteredSeriesTest.ignoresFinalizationThatWasRolledBack`). Release 0.5.0 still refuses those files, so it restores only from the next full backup.

@@ -22,6 +22,18 @@ No option was benchmarked: a change file is written every 10 s.
 - `backup follow` adds to the list of erasures that it finds, so it would have signed a planted id. It signs only the cluster's ids, and those that it has signed before.
 - A resumed full backup hashed the partitions that it found, and the census covers only items. Each partition now has a signed record of its digest.
 
+## What a second tester found
+
+| Alteration | Cause | Fix |
+|---|---|---|
+| One unsigned file added any edit. | Files were selected by their name, but exempted from the signature by their header. | The two must have the same end position. |
+| An id in `erasures.json` erased a player without a warning. | The selected full backup decided whether the list needs a signature, and the writer can select one of 0.5.0. | Any newer full backup, or a signed last change file, requires it. Otherwise the restore warns, and names the unconfirmed ids. |
+| An earlier `erasures.signed` revived players at an unchanged end time. | Nothing dated the list. | The restore also reads the erased players from the signed world at each timeline's end, and prints that time. |
+
+The list's digest in each change file was rejected: a copy that runs during an erasure could have a newer change file than list, and would be refused.
+Reading the world needs no new format. It replays one partition, and one more for each 4,096 erased players.
+
 ## Left open
 
-A backup without its newest files, or with an earlier list of erasures, is a state that once was true. Only a record outside the backup could expose it.
+A backup without its newest files is a state that once was true. So is, to all appearances, a full backup of 0.5.0 with only unsigned files after it.
+Only a record outside the backup could expose either, so the restore prints its end time, and warns of each kind of unsigned file.

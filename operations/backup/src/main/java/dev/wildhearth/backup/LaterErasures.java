@@ -56,7 +56,8 @@ public record LaterErasures(ErasureList list, List<Path> sources, List<String> m
         // A signature covers all that a restore reads of a full backup.
         if (timelines.hasSeries()) {
             if (trust.hasAuthorities()) {
-                list = list.withRequestsOf(list.withConfirmedIds(readIdsAtEnds(timelines, instanceId, trust, messages)));
+                list = list.withRequestsOf(
+                        list.withConfirmedIds(readIdsAtEnds(timelines, instanceId, trust, messages)));
             }
             SeriesErasures.Contents contents = series.readContents(trust);
             if (contents.isUnverified()) {

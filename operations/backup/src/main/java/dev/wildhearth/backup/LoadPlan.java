@@ -21,6 +21,7 @@ import java.util.List;
  * @param authorities the trusted certificates, in Base64
  * @param unsignedFileCount the number of change files of earlier releases of which the restore has warned
  * @param logIncarnation the one that has assigned the restored position, or 0 if it is unknown
+ * @param clusterVersion that of the restored point, or 0 if it is unknown; a finalization takes no position
  * @param pendingPlayerIds the players who are banned until the cluster has erased them
  */
 record LoadPlan(
@@ -28,6 +29,7 @@ record LoadPlan(
         boolean acceptsUnsigned,
         int unsignedFileCount,
         long logIncarnation,
+        int clusterVersion,
         List<Long> pendingPlayerIds) {
     private static final String FILE_NAME = "plan.json";
     private static final ObjectMapper MAPPER =
@@ -49,6 +51,7 @@ record LoadPlan(
                 trust.acceptsUnsigned(),
                 point.requireTrustedData(trust),
                 point.findIncarnation(),
+                point.requireClusterVersion(),
                 List.copyOf(pendingPlayerIds));
     }
 
@@ -57,7 +60,7 @@ record LoadPlan(
         Path file = directory.resolve(FILE_NAME);
         return Files.exists(file)
                 ? MAPPER.readValue(Files.readString(file), LoadPlan.class)
-                : new LoadPlan(List.of(), true, 0, 0, List.of());
+                : new LoadPlan(List.of(), true, 0, 0, 0, List.of());
     }
 
     void writeTo(Path directory) throws IOException {
@@ -80,6 +83,20 @@ record LoadPlan(
             throw new BackupException(
                     "the cluster was restored from another timeline: position=" + point.getPosition());
         }
+    }
+
+    /** Returns the cluster version of the loaded stores, and fails if the data of {@code point} needs a higher one. */
+    int requireClusterVersion(RestorePoint point) throws BackupException {
+        if (clusterVersion == 0) {
+            return point.requireClusterVersion();
+        }
+        int dataVersion = point.requireDataVersion();
+        if (dataVersion > clusterVersion) {
+            throw new BackupException(
+                    "the cluster was restored from before a finalization; pass the restore's --position: expected_cluster_version=%d actual_cluster_version=%d"
+                            .formatted(clusterVersion, dataVersion));
+        }
+        return clusterVersion;
     }
 
     private BackupTrust decodeTrust() throws IOException {

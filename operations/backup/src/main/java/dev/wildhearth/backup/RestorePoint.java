@@ -125,11 +125,20 @@ public final class RestorePoint {
 
     /** Returns the cluster version with which a restored cluster starts, and fails if this release lacks it. */
     int requireClusterVersion() throws BackupException {
+        return Math.max(
+                requireDataVersion(),
+                changeFiles.isEmpty() ? 0 : changeFiles.getLast().header().clusterVersion());
+    }
+
+    /** Returns the cluster version that the data needs. A file without records may be from a finalization that was rolled back. */
+    int requireDataVersion() throws BackupException {
         int version = base.getManifest().clusterVersion();
         Manifest.requireSupportedVersion(version, base.getDirectory());
         for (ChangeFile file : changeFiles) {
             Manifest.requireSupportedVersion(file.header().clusterVersion(), file.path());
-            version = Math.max(version, file.header().clusterVersion());
+            if (file.hasRecords()) {
+                version = Math.max(version, file.header().clusterVersion());
+            }
         }
         return Math.max(version, Release.CURRENT.minClusterVersion());
     }

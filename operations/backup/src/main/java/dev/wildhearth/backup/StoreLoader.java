@@ -89,7 +89,7 @@ public final class StoreLoader {
 
     /** Loads the stores that wait in this directory, all at once, and returns them. */
     public List<NodeId> loadStores(ProgressListener progress) throws IOException {
-        int clusterVersion = point.requireClusterVersion();
+        var _ = point.requireClusterVersion();
         List<NodeId> pendingStores = stores.stream()
                 .filter(store -> Files.exists(directory.getPendingRestoreDirectory(store)))
                 .toList();
@@ -101,6 +101,7 @@ public final class StoreLoader {
             requireSamePoint(store, plan);
         }
         plan.verifyPoint(point);
+        int clusterVersion = plan.requireClusterVersion(point);
         Runnable onLoaded = progress.startPhase(
                 ProgressListener.Phase.RESTORING,
                 pendingStores.stream()

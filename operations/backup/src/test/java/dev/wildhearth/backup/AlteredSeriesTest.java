@@ -8,8 +8,10 @@ import dev.wildhearth.cluster.log.RolloutStart;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.ErasureList;
+import dev.wildhearth.runtime.VersionFiles;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -150,6 +152,39 @@ class AlteredSeriesTest {
     }
 
     @Test
+    void loadsStoresWithClusterVersionOfRestore() throws Exception {
+        world.appendBatches(2);
+        updateSeries(series);
+        world.clusterVersion = 3;
+        updateSeries(series);
+        var target = new ClusterDirectory(root.resolve("target"));
+        var _ = new Restorer(series.findPoint(world.fetchPosition()), trust, false, (_, _, _) -> {})
+                .restoreCluster(
+                        target,
+                        new ClusterSpec(3, 3, 1, 1, 3, 16_000, false, Map.of()).createConfig(target.getConfigFile()));
+
+        assertThat(new StoreLoader(series.findLatestPoint(), target).loadStores((_, _, _) -> {}))
+                .hasSize(3)
+                .extracting(store ->
+                        VersionFiles.findActiveVersion(new FileDisk(target.getBootstrapDirectory(store)).listFiles()))
+                .containsOnly(2);
+    }
+
+    @Test
+    void ignoresFinalizationThatWasRolledBack() throws Exception {
+        for (int clusterVersion : List.of(3, 2)) {
+            world.clusterVersion = clusterVersion;
+            updateSeries(series);
+            assertThat(series.findLatestPoint().requireClusterVersion()).isEqualTo(clusterVersion);
+        }
+        world.appendBatches(2);
+        updateSeries(series);
+
+        assertThat(series.findPoint(world.fetchPosition()).requireClusterVersion())
+                .isEqualTo(2);
+    }
+
+    @Test
     void countsUnsignedFilesOnlyAfterBackupOfPreviousRelease() throws IOException {
         for (Path file : series.listChangeFiles()) {
             deleteSignature(file);
@@ -182,7 +217,8 @@ class AlteredSeriesTest {
                 (_, _) -> SignedText.parse(new byte[0]));
         deleteSignature(path);
 
-        assertThatThrownBy(() -> describeRestore(series::findLatestPoint)).hasMessageContaining("header_end_position=4");
+        assertThatThrownBy(() -> describeRestore(series::findLatestPoint))
+                .hasMessageContaining("header_end_position=4");
     }
 
     @Test
@@ -198,7 +234,9 @@ class AlteredSeriesTest {
 
         assertThat(findErasures(5).list().listAllIds()).containsExactly(1000L, 2000L);
         assertThat(String.join("\n", findErasures(5).messages()))
-                .contains("unconfirmed_player_ids=[1000, 2000]", "nothing proves that the backup's erasures are complete");
+                .contains(
+                        "unconfirmed_player_ids=[1000, 2000]",
+                        "nothing proves that the backup's erasures are complete");
         assertThat(LaterErasures.verifySeriesList(series.findLatestPoint(), series.directory(), trust))
                 .isPresent();
     }
