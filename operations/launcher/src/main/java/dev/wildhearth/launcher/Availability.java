@@ -145,12 +145,14 @@ final class Availability {
                         + partitions.describeDefects(brokenPartitions));
     }
 
-    /** Describes why a worker or gateway is needed although another of its role serves. */
-    Optional<String> describeNeededLinks(NodeId nodeId) {
-        boolean isNeeded = statuses.streamStatuses(nodeId.role())
-                        .anyMatch(peer -> !peer.id().equals(nodeId) && peer.state() == NodeStatus.State.SERVING)
+    /** Describes why the workers and gateways in {@code stoppedNodes} are needed although others of both roles serve. */
+    Optional<String> describeNeededLinks(Set<NodeId> stoppedNodes) {
+        boolean isNeeded = Stream.of(Role.WORKER, Role.GATEWAY)
+                        .allMatch(role -> statuses.streamStatuses(role)
+                                .anyMatch(peer ->
+                                        !stoppedNodes.contains(peer.id()) && peer.state() == NodeStatus.State.SERVING))
                 && judgeAnyWorkerLinks(Set.of()) == Verdict.YES
-                && judgeAnyWorkerLinks(Set.of(nodeId)) != Verdict.YES;
+                && judgeAnyWorkerLinks(stoppedNodes) != Verdict.YES;
         return isNeeded
                 ? Optional.of("no worker would be known to have connections with %s: %s"
                         .formatted(WORKER_PEERS, describeWorkerLinks()))

@@ -227,6 +227,11 @@ public final class Cluster implements Closeable {
         return observer.scrapeMetrics(nodeId);
     }
 
+    /** Reads the metrics of the commit log's {@code leaderId}, which need no administrator's credential and name no store. */
+    Optional<Double> fetchUnderReplicatedCount(NodeId leaderId) {
+        return scrapeMetrics(leaderId).map(samples -> samples.getSum("wildhearth_log_under_replicated_partitions"));
+    }
+
     /** Returns empty if no commit log leader answers in time. */
     public Optional<LogStatus> fetchLogStatus() {
         return admin.fetchLogStatus(LOG_STATUS_TIMEOUT);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -89,36 +90,56 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
     public List<String> listStopObstacles(Set<NodeId> stoppedNodes) {
         Availability availability = createAvailability();
         var obstacles = new ArrayList<>(availability.listBrokenQuorums(stoppedNodes));
-        if (Quorums.REPLICA_ROLES.stream()
-                .noneMatch(role -> availability.getGroup(role).hasLostMajority())) {
+        if (!hasAnyGroupLostMajority()) {
             availability.describeBrokenPartitions(stoppedNodes).ifPresent(obstacles::add);
         }
+        availability.describeNeededLinks(stoppedNodes).ifPresent(obstacles::add);
         return obstacles;
     }
 
     /** Describes what a restart of {@code nodeId} would or could stop. A group of one replica always stops. */
     public List<String> listRestartObstacles(NodeId nodeId) {
-        if (!Quorums.STATEFUL_ROLES.contains(nodeId.role())) {
-            return createAvailability().describeNeededLinks(nodeId).stream().toList();
-        }
         boolean isOnlyVoter = Quorums.REPLICA_ROLES.contains(nodeId.role())
                 && createAvailability().getGroup(nodeId.role()).getVoters().equals(List.of(nodeId));
         return isOnlyVoter ? List.of() : listStopObstacles(Set.of(nodeId));
     }
 
-    /** Returns whether {@code nodeId} is a serving store, and nothing describes the copies of a peer of release 0.5.0. */
-    boolean lacksReportOfPeerCopies(NodeId nodeId) {
-        return logStatus.isEmpty()
-                && streamStatuses(Role.CHUNKSTORE)
-                        .anyMatch(status -> status.id().equals(nodeId) && status.state() == NodeStatus.State.SERVING)
-                && streamStatuses(Role.CHUNKSTORE)
-                        .anyMatch(status -> !status.id().equals(nodeId)
-                                && status.hasAnswered()
-                                && status.reachability().isEmpty());
+    /**
+     * Describes why stores in {@code stoppedNodes} may be needed while their peers run release 0.5.0, which reports no copies.
+     *
+     * @param defectCountSource returns the number of under-replicated partitions that a commit log leader counts
+     */
+    List<String> listUnconfirmedCopies(Set<NodeId> stoppedNodes, Function<NodeId, Optional<Double>> defectCountSource) {
+        boolean isConfirmed = !lacksReportOfPeerCopies(stoppedNodes)
+                || hasAnyGroupLostMajority()
+                || streamStatuses(Role.COMMITLOG)
+                                .filter(NodeStatus::leader)
+                                .flatMap(leader -> defectCountSource.apply(leader.id()).stream())
+                                .max(Double::compare)
+                                .orElse(1.0)
+                        == 0;
+        return isConfirmed ? List.of() : List.of("the commit log does not confirm that every partition has its copies");
     }
 
     boolean mayOtherNodeRun(Set<NodeId> nodeIds) {
         return createAvailability().mayOtherNodeRun(nodeIds);
+    }
+
+    private boolean hasAnyGroupLostMajority() {
+        Availability availability = createAvailability();
+        return Quorums.REPLICA_ROLES.stream()
+                .anyMatch(role -> availability.getGroup(role).hasLostMajority());
+    }
+
+    private boolean lacksReportOfPeerCopies(Set<NodeId> stoppedNodes) {
+        return logStatus.isEmpty()
+                && streamStatuses(Role.CHUNKSTORE)
+                        .anyMatch(status ->
+                                stoppedNodes.contains(status.id()) && status.state() == NodeStatus.State.SERVING)
+                && streamStatuses(Role.CHUNKSTORE)
+                        .anyMatch(status -> !stoppedNodes.contains(status.id())
+                                && status.hasAnswered()
+                                && status.reachability().isEmpty());
     }
 
     private Availability createAvailability() {

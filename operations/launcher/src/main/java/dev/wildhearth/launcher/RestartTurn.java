@@ -143,18 +143,7 @@ public final class RestartTurn implements Closeable {
     private static List<String> fetchObstacles(Cluster cluster, NodeId nodeId) {
         ClusterHealth health = cluster.fetchHealthForTurn();
         var obstacles = new ArrayList<>(health.listRestartObstacles(nodeId));
-        if (health.lacksReportOfPeerCopies(nodeId)) {
-            // The log's metrics need no administrator's credential, but do not name the store that lacks a copy.
-            double defectCount = health.statuses().stream()
-                    .filter(status -> status.id().role() == Role.COMMITLOG && status.leader())
-                    .flatMap(leader -> cluster.scrapeMetrics(leader.id()).stream())
-                    .mapToDouble(samples -> samples.getSum("wildhearth_log_under_replicated_partitions"))
-                    .max()
-                    .orElse(1);
-            if (defectCount > 0) {
-                obstacles.add("the commit log does not confirm that every partition has its copies");
-            }
-        }
+        obstacles.addAll(health.listUnconfirmedCopies(Set.of(nodeId), cluster::fetchUnderReplicatedCount));
         return obstacles;
     }
 

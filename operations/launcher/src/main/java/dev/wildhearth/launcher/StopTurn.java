@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -27,19 +29,25 @@ public final class StopTurn implements Closeable {
     private final ClusterDirectory directory;
     private final Set<NodeId> nodeIds;
     private final Supplier<ClusterHealth> healthSource;
+    private final Function<NodeId, Optional<Double>> defectCountSource;
     private final List<ProcessLock> claims = new ArrayList<>();
 
-    StopTurn(ClusterDirectory directory, Set<NodeId> nodeIds, Supplier<ClusterHealth> healthSource) {
+    StopTurn(
+            ClusterDirectory directory,
+            Set<NodeId> nodeIds,
+            Supplier<ClusterHealth> healthSource,
+            Function<NodeId, Optional<Double>> defectCountSource) {
         this.directory = directory;
         this.nodeIds = nodeIds;
         this.healthSource = healthSource;
+        this.defectCountSource = defectCountSource;
     }
 
     /** Waits for the turn, which lasts until the result is closed. It fails if a majority may need {@code nodeIds}. */
     public static StopTurn acquire(Cluster cluster, Set<NodeId> nodeIds) {
-        var turn = new StopTurn(cluster.getDirectory(), nodeIds, cluster::fetchHealthForTurn);
-        if (!turn.listReplicas().isEmpty()
-                && !nodeIds.containsAll(cluster.getConfig().getAllNodes())) {
+        var turn = new StopTurn(
+                cluster.getDirectory(), nodeIds, cluster::fetchHealthForTurn, cluster::fetchUnderReplicatedCount);
+        if (!nodeIds.isEmpty() && !nodeIds.containsAll(cluster.getConfig().getAllNodes())) {
             Polling.waitUntil(
                     () -> ThreadLocalRandom.current().nextInt(MEAN_POLLS_PER_ATTEMPT) == 0 && turn.tryAcquire(),
                     TIMEOUT,
@@ -82,7 +90,8 @@ public final class StopTurn implements Closeable {
                 .toList();
         var stoppingNodes = new HashSet<>(nodeIds);
         otherNodes.stream().filter(NodeStatus::restarting).forEach(status -> stoppingNodes.add(status.id()));
-        List<String> obstacles = health.listStopObstacles(stoppingNodes);
+        var obstacles = new ArrayList<>(health.listStopObstacles(stoppingNodes));
+        obstacles.addAll(health.listUnconfirmedCopies(nodeIds, defectCountSource));
         if (obstacles.isEmpty() || !health.mayOtherNodeRun(nodeIds)) {
             return true;
         }
@@ -90,7 +99,7 @@ public final class StopTurn implements Closeable {
             return false;
         }
         throw new ClusterException(
-                "this could leave a group or a partition without a majority, and stop edits; use --force to stop the nodes anyway:\n"
+                "this could leave a group or a partition without a majority, or the players without a worker, and stop edits; use --force to stop the nodes anyway:\n"
                         + String.join("\n", obstacles));
     }
 

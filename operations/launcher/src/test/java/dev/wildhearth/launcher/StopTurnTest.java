@@ -19,6 +19,7 @@ class StopTurnTest {
     private final Set<NodeId> stoppedNodes = new HashSet<>();
     private final ClusterDirectory directory;
     private ClusterConfig config = createConfig(3);
+    private double underReplicatedCount;
 
     StopTurnTest(@TempDir Path root) {
         directory = new ClusterDirectory(root);
@@ -49,6 +50,16 @@ class StopTurnTest {
     }
 
     @Test
+    void refusesStoreWhileLogCountsMissingCopiesAndPeersReportNone() {
+        stoppedNodes.add(NodeId.parse("chunkstore-2"));
+        underReplicatedCount = 256;
+
+        try (StopTurn turn = createTurn("local-1", () -> {})) {
+            assertThatThrownBy(turn::tryAcquire).hasMessageContainingAll("--force", "does not confirm");
+        }
+    }
+
+    @Test
     void claimsBeforeReadingStatuses() {
         try (StopTurn secondTurn = createTurn("local-1", () -> {});
                 StopTurn firstTurn = createTurn(
@@ -71,22 +82,26 @@ class StopTurnTest {
     }
 
     private StopTurn createTurn(String hostName, Runnable afterRead) {
-        return new StopTurn(directory, Set.copyOf(config.getHost(hostName).getNodeIds()), () -> {
-            var health = new ClusterHealth(
-                    config,
-                    config.getAllNodes().stream()
-                            .map(nodeId -> NodeStatuses.createStatus(
-                                    nodeId,
-                                    stoppedNodes.contains(nodeId)
-                                            ? NodeStatus.State.UNREACHABLE
-                                            : NodeStatus.State.SERVING,
-                                    "0.1.0",
-                                    isClaimed(nodeId)))
-                            .toList(),
-                    Optional.empty());
-            afterRead.run();
-            return health;
-        });
+        return new StopTurn(
+                directory,
+                Set.copyOf(config.getHost(hostName).getNodeIds()),
+                () -> {
+                    var health = new ClusterHealth(
+                            config,
+                            config.getAllNodes().stream()
+                                    .map(nodeId -> NodeStatuses.createStatus(
+                                            nodeId,
+                                            stoppedNodes.contains(nodeId)
+                                                    ? NodeStatus.State.UNREACHABLE
+                                                    : NodeStatus.State.SERVING,
+                                            "0.1.0",
+                                            isClaimed(nodeId)))
+                                    .toList(),
+                            Optional.empty());
+                    afterRead.run();
+                    return health;
+                },
+                _ -> Optional.of(underReplicatedCount));
     }
 
     private boolean isClaimed(NodeId nodeId) {

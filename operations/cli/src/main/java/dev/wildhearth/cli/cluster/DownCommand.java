@@ -25,9 +25,7 @@ final class DownCommand implements Runnable {
     @Mixin
     private final NodeSelection selection = new NodeSelection();
 
-    @Option(
-            names = "--force",
-            description = "Stops replicas and stores even if that may leave a group or a partition without a majority.")
+    @Option(names = "--force", description = "Stops the nodes even if the others may then save no edits.")
     private boolean isForced;
 
     @Override

@@ -151,6 +151,10 @@ class StatusAgreementTest {
             assertThat(listNodeIds(cluster, List.of(Role.WORKER, Role.GATEWAY)))
                     .filteredOn(nodeId -> !health.listRestartObstacles(nodeId).isEmpty())
                     .containsExactly(workers.getFirst(), gateways.getFirst());
+            assertThat(listNodeIds(cluster, List.of(Role.WORKER, Role.GATEWAY)))
+                    .filteredOn(
+                            nodeId -> !health.listStopObstacles(Set.of(nodeId)).isEmpty())
+                    .containsExactly(workers.getFirst(), gateways.getFirst());
         }
     }
 
