@@ -103,7 +103,7 @@ abstract class RuleContext implements Transaction {
     public boolean hasPlayer(long playerId) {
         var player = (PlayerRecord) getPlayer(playerId);
         // A ban or kick before the first login writes the record, and raises its epoch.
-        return player.getEpoch() > 0 ? player.hasLoggedIn() : player.getVersion() > 0;
+        return player.getEpoch() > 0 ? player.hasLoggedIn() : player.getVersion() > 0 && !player.hasOnlyAbortedLogins();
     }
 
     @Override

@@ -31,6 +31,9 @@ public final class PlayerRecord extends Resource {
     /** The custom data that marks a tombstone. Like a ban, no rule can list or change it. */
     public static final String ERASED_KEY = Ban.KEY_PREFIX + "erased";
 
+    /** The custom data that fences the logins of closed connections. No rule can list or change it. */
+    public static final String ABORTED_LOGINS_KEY = Ban.KEY_PREFIX + "aborted_logins";
+
     /** The reply of an edit whose rule has set none. */
     public static final byte[] NO_REPLY = {};
 
@@ -80,6 +83,13 @@ public final class PlayerRecord extends Resource {
         return getClientId() != Ban.NO_CLIENT_ID
                 || getTravelOrigin().isPresent()
                 || getPosition().isPresent();
+    }
+
+    /** Returns whether the record was written only to fence logins that never committed. */
+    public boolean hasOnlyAbortedLogins() {
+        return !hasLoggedIn()
+                && listCustomKeys("").equals(List.of(ABORTED_LOGINS_KEY))
+                && getInventory().getSlots().stream().allMatch(ItemStack::isEmpty);
     }
 
     /** Returns whether this is the tombstone of an erased player, which is final. */

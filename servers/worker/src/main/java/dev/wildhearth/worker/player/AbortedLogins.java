@@ -1,6 +1,5 @@
 package dev.wildhearth.worker.player;
 
-import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
 import java.nio.ByteBuffer;
@@ -11,8 +10,7 @@ import java.util.Optional;
  * because no logout would follow. The next login removes the list, as its new epoch fences them all.
  */
 final class AbortedLogins {
-    /** No rule can list or change a key with this prefix. */
-    private static final String DATA_KEY = Ban.KEY_PREFIX + "aborted_logins";
+    private static final String DATA_KEY = PlayerRecord.ABORTED_LOGINS_KEY;
 
     private static final int MAX_BYTES = 32 * Long.BYTES;
 
