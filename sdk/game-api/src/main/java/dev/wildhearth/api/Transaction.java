@@ -165,6 +165,9 @@ public interface Transaction {
      */
     List<PlayerPosition> listPlayersNear(BlockPosition center, int radiusBlocks);
 
-    /** Returns an online player's position, anywhere in the world. */
+    /**
+     * Returns an online player's position, anywhere in the world. At cluster version 2 it finds only the actor and the
+     * players in or next to the worker's own areas, so an empty result does not show that a player is offline.
+     */
     Optional<PlayerPosition> findPlayerPosition(long playerId);
 }

@@ -19,6 +19,7 @@ import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -75,8 +76,16 @@ public final class TestCluster implements AutoCloseable {
             Simulation simulation,
             SimulationSettings settings,
             BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
+        this(simulation, settings, assemblyFactory, Release.CURRENT.maxClusterVersion());
+    }
+
+    public TestCluster(
+            Simulation simulation,
+            SimulationSettings settings,
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory,
+            int clusterVersion) {
         this.simulation = simulation;
-        servers = new SimulatedCluster(simulation, settings, assemblyFactory);
+        servers = new SimulatedCluster(simulation, settings, assemblyFactory, clusterVersion);
         links = new LinkFaults(servers);
         evidence = new RunEvidence(servers);
         placement = new PlacementClient(servers.getAdminContext());

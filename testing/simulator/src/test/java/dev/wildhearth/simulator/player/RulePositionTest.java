@@ -9,7 +9,9 @@ import dev.wildhearth.api.Transaction;
 import dev.wildhearth.api.WorldChange;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.gateway.routing.RoutingMode;
+import dev.wildhearth.runtime.Release;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.PluginAssembly;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
@@ -110,9 +112,36 @@ class RulePositionTest {
         assertThat(runQuery(players.getFirst(), PAIR_COUNT - 1)).startsWith("[" + (2 * PAIR_COUNT - 1));
     }
 
+    /** Before version 3, a worker knows only the players near its own areas. The rule returns the exception as its reply. */
+    @Test
+    void rejectsUnknownPositionsAtClusterVersion2() {
+        startCluster(RoutingMode.PLACEMENT, 2);
+
+        int rejectionCount = 0;
+        for (int pairIndex = 0; pairIndex < PAIR_COUNT; pairIndex++) {
+            for (PlayerClient player : players) {
+                String answer = runAction(player, pairIndex);
+                if (answer.contains("RejectionException")) {
+                    assertThat(answer).contains("players' positions are unknown");
+                    rejectionCount++;
+                } else {
+                    assertThat(answer).isEqualTo(describeExpectedPair(pairIndex));
+                }
+            }
+        }
+        assertThat(rejectionCount).isBetween(1, (PAIR_COUNT - 1) * players.size());
+    }
+
     private void startCluster(RoutingMode routing) {
-        cluster = PluginAssembly.startCluster(
-                SimulationSettings.DEFAULTS.withWorkerCount(6).withRouting(routing), RulePositionTest::registerRules);
+        startCluster(routing, Release.CURRENT.maxClusterVersion());
+    }
+
+    private void startCluster(RoutingMode routing, int clusterVersion) {
+        cluster = new TestCluster(
+                new Simulation(1),
+                SimulationSettings.DEFAULTS.withWorkerCount(6).withRouting(routing),
+                (context, world) -> new PluginAssembly(context, world, RulePositionTest::registerRules),
+                clusterVersion);
         for (int index = 0; index < 2 * PAIR_COUNT; index++) {
             PlayerClient player = cluster.startClient(index + 1, index % 2);
             BlockPosition position = getPairPosition(index / 2);
