@@ -11,6 +11,7 @@ import { promisify } from "node:util";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { protocol } from "@wildhearth/client";
 import { chromium, type Page, type Route } from "playwright-core";
+import { assertKnownBug } from "../../../../../sdk/client-typescript/test/known-bug";
 import type { Entities } from "../../src/api";
 
 const COMMAND = fileURLToPath(new URL("../../../../../wildhearth", import.meta.url));
@@ -410,6 +411,32 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
       await waitForText(tab, "#play-message", /KICKED|BANNED/);
       await tab.goto("about:blank");
     }
+    await tab.close();
+  });
+
+  await context.test("known bug console-3: reports no success for the unban of a player without a ban", async () => {
+    const tab = await createPage();
+    tab.on("dialog", (dialog) => void dialog.accept());
+    await tab.goto(address);
+    await waitForText(tab, "#health", "nodes serving");
+    await tab.fill("#player-id", "4000000000000000011");
+    await tab.press("#player-id", "Enter");
+    await tab.click("#unban");
+    await waitForText(tab, "#player-result", /^(?!In progress)./);
+    const result = await tab.innerText("#player-result");
+    await assertKnownBug("console-3", /The unban is saved/, () => assert.doesNotMatch(result, /is saved/));
+    await tab.close();
+  });
+
+  await context.test("known bug console-4: names a broken block otherwise than as air", async () => {
+    const tab = await createPage();
+    const entry = { timeMillis: 0, authorId: "5", blockCount: 1, blockTypes: [0], items: [] };
+    await tab.route("**/api/history*", (route) => route.fulfill({ json: { entries: [entry] } }));
+    await tab.goto(address);
+    await waitForText(tab, "#health", "nodes serving");
+    await tab.press("#map", "Enter");
+    const row = await tab.innerText("#history li");
+    await assertKnownBug("console-4", /1 × Air/, () => assert.doesNotMatch(row, /× Air/));
     await tab.close();
   });
 
