@@ -133,10 +133,7 @@ final class Availability {
                 .streamPartitions()
                 .filter(partition -> partitions.getStores(partition).size() > 1
                         && !Collections.disjoint(partitions.getStores(partition), stoppedNodes)
-                        && (partitions.judgeReads(partition, Set.of()) != Verdict.NO
-                                || partitions.getStores(partition).stream()
-                                        .anyMatch(store -> !stoppedNodes.contains(store) && statuses.isFailing(store)))
-                        && partitions.judgeReads(partition, stoppedNodes) != Verdict.YES)
+                        && partitions.mayNeedNodes(partition, stoppedNodes))
                 .boxed()
                 .toList();
         return brokenPartitions.isEmpty()
@@ -278,7 +275,7 @@ final class Availability {
     private List<Integer> listPartitions(Verdict verdict) {
         return partitions
                 .streamPartitions()
-                .filter(partition -> partitions.judgeReads(partition, Set.of()) == verdict)
+                .filter(partition -> partitions.judgeReads(partition) == verdict)
                 .boxed()
                 .toList();
     }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,22 +38,22 @@ final class PartitionAvailability {
         return servingStores.get(partition);
     }
 
-    /** A read needs two of three copies, or one of fewer. */
-    Verdict judgeReads(int partition, Set<NodeId> stoppedNodes) {
-        List<NodeId> stores = getStores(partition);
-        List<Verdict> copies = stores.stream()
-                .map(store -> stoppedNodes.contains(store) ? Verdict.NO : judgeCopy(store, partition))
-                .toList();
-        int minCount = (stores.size() + 1) / 2;
+    Verdict judgeReads(int partition) {
         return streamReaders()
-                .filter(reader -> !stoppedNodes.contains(reader))
-                .map(reader -> Verdict.requireCount(
-                                IntStream.range(0, stores.size())
-                                        .filter(index -> !statuses.deniesLink(reader, stores.get(index)))
-                                        .mapToObj(copies::get),
-                                minCount)
-                        .and(statuses.judgeServing(reader)))
-                .reduce(Verdict.requireCount(copies.stream(), minCount), Verdict::and);
+                .map(reader -> judgeReader(reader, partition, Set.of()))
+                .reduce(judgeCopies(partition, _ -> true), Verdict::and);
+    }
+
+    /** Returns whether the copies, or the reads of any one reader, may suffice now and are not known to without {@code stoppedNodes}. */
+    boolean mayNeedNodes(int partition, Set<NodeId> stoppedNodes) {
+        boolean mayRecover = getStores(partition).stream()
+                .anyMatch(store -> !stoppedNodes.contains(store) && statuses.isFailing(store));
+        return ((mayRecover || judgeCopies(partition, _ -> true) != Verdict.NO)
+                        && judgeCopies(partition, store -> !stoppedNodes.contains(store)) != Verdict.YES)
+                || streamReaders()
+                        .filter(reader -> !stoppedNodes.contains(reader))
+                        .anyMatch(reader -> (mayRecover || judgeReader(reader, partition, Set.of()) != Verdict.NO)
+                                && judgeReader(reader, partition, stoppedNodes) != Verdict.YES);
     }
 
     /** Names the stores whose copies of {@code partitions} some reader cannot use, and the readers that lack a link. */
@@ -85,6 +86,18 @@ final class PartitionAvailability {
                 .filter(status -> status.state() == NodeStatus.State.SERVING
                         || (status.state() == NodeStatus.State.UNREACHABLE && statuses.isConnected(status.id())))
                 .map(NodeStatus::id);
+    }
+
+    private Verdict judgeReader(NodeId reader, int partition, Set<NodeId> stoppedNodes) {
+        return judgeCopies(partition, store -> !stoppedNodes.contains(store) && !statuses.deniesLink(reader, store))
+                .and(statuses.judgeServing(reader));
+    }
+
+    /** A read needs two of three copies, or one of fewer. */
+    private Verdict judgeCopies(int partition, Predicate<NodeId> isUsable) {
+        List<NodeId> stores = getStores(partition);
+        return Verdict.requireCount(
+                stores.stream().filter(isUsable).map(store -> judgeCopy(store, partition)), (stores.size() + 1) / 2);
     }
 
     private Verdict judgeCopy(NodeId store, int partition) {
