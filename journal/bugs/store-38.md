@@ -8,6 +8,6 @@
 
 **Fix.** Beyond an eighth of the players' bytes, the worker marks such deltas for the machine chain ([audit trail](../design/audit-trail.md#steps-that-change-records)).
 
-**Cost.** The mark needs cluster version 3, because copies compare their chains. Until then only the step budgets apply. A search of one record reads both chains.
+**Cost.** The mark needs cluster version 3, because copies compare their chains. Until then only the step budgets apply. A search of one record reads both chains. The first fix caused [store-43](store-43.md).
 
 **Test.** `StepLimitTest.stepsEvictNoPlayersEdit` fails without the fix, for players' records and named records.

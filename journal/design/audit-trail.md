@@ -33,6 +33,20 @@ A search of a player's or named record now reads both chains. Only the undo's jo
 A third chain for steps without an owner would protect a thief's conveyor steps from the thief's water. It was not built: the thief's own
 entities may write more than an area's water (200 against 128 KiB/s), so the bound would not improve.
 
+## Gaps in a record's versions
+
+Marking only the heavy use was thought to make gaps rare, but one thief can use up a worker's credit ([store-43](../bugs/store-43.md)).
+The undo must know which keys the expired steps wrote. These were compared by reasoning:
+
+- Compare the present value with the edit's: it would revert over steps that changed a value and changed it back.
+- Keep each key's first overwrite in the players' chain: a worker forgets those keys with the lease, so a scoreboard that two workers
+  write would evict players' edits again. So would steps that use new keys.
+- One version per key in the record: removed keys would accumulate without a bound.
+- Chosen: one version for each of 256 hash buckets, under `wildhearth/undo/write/v1/`. A collision only refuses a reversal.
+  That prefix is already hidden from rules, and survives an erasure and a record's removal.
+
+The versions explain only gaps of the machine chain. So the undo uses them only if no store that answers reports a loss in the players' chain since the edit.
+
 ## Retention
 
 Segments were cut by their own size and deleted in the order of their first block. A quiet partition had one segment, which was the

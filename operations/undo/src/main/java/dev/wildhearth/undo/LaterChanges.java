@@ -31,6 +31,7 @@ final class LaterChanges {
     private final Map<ResourceId, Long> readVersions = new HashMap<>();
 
     private final ImportedBoxes importedBoxes = new ImportedBoxes();
+    private final ExpiredStepWrites expiredSteps = new ExpiredStepWrites();
 
     private final Set<Location> locations = new HashSet<>();
     private final UndoSelection selection;
@@ -47,9 +48,10 @@ final class LaterChanges {
                 .flatMap(RecordedEdit::streamLocations)
                 .flatMap(Location::streamWithRecordName)
                 .forEach(locations::add);
+        long startPosition = edits.keySet().iterator().next().position();
         lostVersions.putAll(history.readChanges(
                 locations.stream().map(Location::resourceId).collect(Collectors.toSet()),
-                edits.keySet().iterator().next().position(),
+                startPosition,
                 (editId, delta) -> {
                     if (delta.resourceId().isEntity()) {
                         readVersions.put(delta.resourceId(), delta.version());
@@ -59,6 +61,7 @@ final class LaterChanges {
                     }
                 }));
         importedBoxes.readReceipts(history.clients(), lostVersions);
+        expiredSteps.readRecords(history, lostVersions.keySet(), startPosition);
     }
 
     /** Returns the version of an entity up to which its writes are known, or 0 if no selected edit changed it. */
@@ -103,6 +106,7 @@ final class LaterChanges {
                                 .filter(importedBoxes::mayBeReplaced))
                 .filter(location ->
                         lostVersions.getOrDefault(location.resourceId(), 0L) > edit.getVersion(location.resourceId()))
+                .filter(location -> expiredSteps.mayBeWrittenAfter(location, edit))
                 .findFirst();
     }
 

@@ -4,6 +4,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.EntityTable;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.undo.StepWriteVersions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,13 @@ public record ResourceChange(Resource resource, List<Mutation> mutations, List<M
                     resource.apply(mutations.getLast());
                 }
             }
+        }
+    }
+
+    /** Adds the {@link StepWriteVersions} of a record's delta for the machine chain. It must precede the version's advance. */
+    public void recordStepWrites() {
+        for (Mutation.SetCustomData entry : StepWriteVersions.createEntries(mutations, resource.getVersion() + 1)) {
+            applyMutation(List.of(this), resource, entry);
         }
     }
 

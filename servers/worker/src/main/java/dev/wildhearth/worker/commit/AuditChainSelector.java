@@ -1,6 +1,7 @@
 package dev.wildhearth.worker.commit;
 
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.JournalEntry;
 import java.util.function.IntSupplier;
 
@@ -23,10 +24,10 @@ final class AuditChainSelector {
         this.clusterVersion = clusterVersion;
     }
 
-    /** Returns whether {@code delta} needs {@link ResourceDelta#writeForMachineChain}. */
-    boolean selectsMachineChain(ResourceDelta delta) {
+    /** Returns whether the delta of {@code resourceId} needs {@link ResourceDelta#writeForMachineChain}. */
+    boolean selectsMachineChain(ResourceId resourceId, ResourceDelta.Cause cause) {
         return creditBytes <= 0
-                && isStepOfRecord(delta)
+                && isStepOfRecord(resourceId, cause)
                 && clusterVersion.getAsInt() >= ResourceDelta.MACHINE_CHAIN_CLUSTER_VERSION;
     }
 
@@ -34,14 +35,12 @@ final class AuditChainSelector {
     void recordDelta(ResourceDelta delta, int byteCount) {
         if (delta.cause().playerId() != 0) {
             creditBytes = Math.min(creditBytes + byteCount, PLAYER_BYTES_PER_STEP_BYTE * MAX_STEP_BYTES);
-        } else if (creditBytes > 0 && isStepOfRecord(delta)) {
+        } else if (creditBytes > 0 && isStepOfRecord(delta.resourceId(), delta.cause())) {
             creditBytes -= (long) PLAYER_BYTES_PER_STEP_BYTE * byteCount;
         }
     }
 
-    private static boolean isStepOfRecord(ResourceDelta delta) {
-        return delta.cause().isMachineStep()
-                && !delta.resourceId().isChunk()
-                && !delta.resourceId().equals(JournalEntry.RESOURCE_ID);
+    private static boolean isStepOfRecord(ResourceId resourceId, ResourceDelta.Cause cause) {
+        return cause.isMachineStep() && !resourceId.isChunk() && !resourceId.equals(JournalEntry.RESOURCE_ID);
     }
 }

@@ -58,6 +58,10 @@ final class BatchBuilder {
             Lease lease = requireNonNull(leases.findLease(resource.getId()));
             long previousBlockVersion = resource instanceof Chunk chunk ? chunk.getBlockVersion() : 0;
             change.recordInstallations(cause.playerId());
+            boolean usesMachineChain = chains.selectsMachineChain(resource.getId(), cause);
+            if (usesMachineChain) {
+                change.recordStepWrites();
+            }
             resource.advanceVersion(change.mutations());
             var delta = new ResourceDelta(
                     resource.getId(),
@@ -66,7 +70,7 @@ final class BatchBuilder {
                     cause,
                     change.mutations(),
                     OldValues.encodeInverses(change.mutations(), change.inverses(), oldValueBuffer));
-            int byteCount = deltas.addDelta(lease.getPartition(), delta, chains.selectsMachineChain(delta));
+            int byteCount = deltas.addDelta(lease.getPartition(), delta, usesMachineChain);
             chains.recordDelta(delta, byteCount);
             batch.recordWrite(lease, byteCount);
             edit.recordDelta(delta, previousBlockVersion, byteCount);

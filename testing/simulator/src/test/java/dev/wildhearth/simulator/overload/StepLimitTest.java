@@ -2,6 +2,7 @@ package dev.wildhearth.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.chunkstore.ChunkStoreSettings;
 import dev.wildhearth.client.Actions;
@@ -17,10 +18,12 @@ import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.worker.context.WorkerLimits;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.undo.Conflict;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +32,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines, entities and block updates that write in every tick, against budgets, slow stores, a stopped log and the audit trail. */
 class StepLimitTest {
+    private static final long AUDIT_BYTES = 1 << 20;
     private static final int MACHINE_RULE_ID = 7000;
     private static final int MOB = 1;
     private static final int CLOCK_BLOCK = 12_000;
@@ -191,21 +198,56 @@ class StepLimitTest {
         }
     }
 
+    /** Steps change "overwritten" and restore its value, so only their write versions protect it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiredStepsBlockOnlyTheUndoOfKeysThatTheyWrote(boolean isNamedRecord) {
+        Function<Transaction, CustomData> getData = transaction -> isNamedRecord
+                ? transaction.getOrCreateRecord("bank").getData()
+                : transaction.getPlayerData(ScriptedWorld.HOLDER_ID);
+        BiFunction<String, Integer, Consumer<Transaction>> createWriter =
+                (key, value) -> transaction -> getData.apply(transaction).setValue(key, new byte[] {value.byteValue()});
+        List<String> keys = List.of("untouched", "writtenBefore", "overwritten");
+        try (ScriptedWorld world = startWorld(createSmallAuditSettings())) {
+            startSources(world, Kind.AREA_MACHINE, 4);
+            // This exhausts the credit for steps in the players' chain.
+            runSteps(
+                    world,
+                    AUDIT_BYTES / 2,
+                    (_, transaction) ->
+                            getData.apply(transaction).setValue("writtenBefore", createValue(transaction, 4000)));
+            keys.forEach(key -> world.saveEdit(ScriptedWorld.ADMIN_ID, createWriter.apply(key, 100)::accept));
+            world.startSelection();
+            keys.forEach(key -> world.saveEdit(ScriptedWorld.THIEF_ID, createWriter.apply(key, 1)::accept));
+            runSteps(
+                    world,
+                    AUDIT_BYTES / 8,
+                    (_, transaction) -> getData.apply(transaction).setValue("other", createValue(transaction, 4000)));
+            for (int value : List.of(2, 1)) {
+                runSteps(
+                        world,
+                        1,
+                        (_, transaction) ->
+                                createWriter.apply("overwritten", value).accept(transaction));
+            }
+            runSteps(world, 2 * AUDIT_BYTES, createBlockDataWriter(4000));
+
+            UndoReport report = world.revertThief();
+
+            assertThat(world.<List<Integer>>runQuery(transaction -> keys.stream()
+                            .map(key -> (int) getData.apply(transaction).getValue(key)[0])
+                            .toList()))
+                    .containsExactly(100, 100, 1);
+            assertThat(report.conflicts())
+                    .extracting(UndoReport.ConflictTotal::kind)
+                    .containsExactly(Conflict.Kind.NOT_RECORDED);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"chunk", "player", "record"})
     void stepsEvictNoPlayersEdit(String target) {
-        ChunkStoreSettings defaults = SimulationSettings.DEFAULTS.chunkStore();
-        long auditBytes = 1 << 20;
-        var stores = new ChunkStoreSettings(
-                defaults.cacheBytes(),
-                defaults.databaseMemoryBytes(),
-                Duration.ofMillis(500),
-                defaults.compactionBlockCount(),
-                auditBytes,
-                defaults.auditRetention(),
-                defaults.copyBytesPerSecond(),
-                defaults.threadCount());
-        try (ScriptedWorld world = startWorld(SimulationSettings.DEFAULTS.withChunkStore(stores))) {
+        try (ScriptedWorld world = startWorld(createSmallAuditSettings())) {
             BlockPosition chest = world.createChest(200, ScriptedWorld.GOLD, 20);
             world.startSelection();
             world.withdrawItems(ScriptedWorld.THIEF_ID, chest, ScriptedWorld.GOLD, 20);
@@ -221,7 +263,7 @@ class StepLimitTest {
                     })
                     .setValue("key", createValue(transaction, 4000));
             long startBytes = countLogBytes(world);
-            world.cluster.waitUntil(() -> countLogBytes(world) - startBytes > 4 * auditBytes);
+            world.cluster.waitUntil(() -> countLogBytes(world) - startBytes > 4 * AUDIT_BYTES);
             stepBody = (_, _) -> {};
             world.cluster.runMillis(2000);
 
@@ -306,6 +348,28 @@ class StepLimitTest {
                     .hasSize(SimulationSettings.DEFAULTS.workerCount())
                     .allMatch(count -> count >= 39);
         }
+    }
+
+    private void runSteps(ScriptedWorld world, long logBytes, BiConsumer<BlockPosition, Transaction> body) {
+        long startBytes = countLogBytes(world);
+        stepBody = body;
+        world.cluster.runMillis(200);
+        world.cluster.waitUntil(() -> countLogBytes(world) - startBytes > logBytes);
+        stepBody = (_, _) -> {};
+        world.cluster.runMillis(2000);
+    }
+
+    private static SimulationSettings createSmallAuditSettings() {
+        ChunkStoreSettings defaults = SimulationSettings.DEFAULTS.chunkStore();
+        return SimulationSettings.DEFAULTS.withChunkStore(new ChunkStoreSettings(
+                defaults.cacheBytes(),
+                defaults.databaseMemoryBytes(),
+                Duration.ofMillis(500),
+                defaults.compactionBlockCount(),
+                AUDIT_BYTES,
+                defaults.auditRetention(),
+                defaults.copyBytesPerSecond(),
+                defaults.threadCount()));
     }
 
     private static SimulationSettings createSettings(int costPerSecond) {
