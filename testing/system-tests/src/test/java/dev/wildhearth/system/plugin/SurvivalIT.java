@@ -85,8 +85,7 @@ class SurvivalIT {
     void refusesEntitiesUntilTheUpgradeIsFinalized() throws IOException {
         Path root = directory.resolve("cluster");
         int oldVersion = EntityState.CLUSTER_VERSION - 1;
-        Build.findPreviousRelease(directory.resolve("old"))
-                .orElse(Build.createWithRange(directory.resolve("old"), oldVersion, oldVersion))
+        Build.createWithRange(directory.resolve("old"), oldVersion, oldVersion)
                 .runCommand(
                         root,
                         "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
@@ -140,6 +139,7 @@ class SurvivalIT {
             parkedCart = player.waitForEntity(cartId, _ -> true);
             assertThat(cluster.countItems(NaturalBlocks.GOLD_ORE)).containsExactly(7L);
 
+            JsonNode inventory = running.queryJson("inspect player 9").required("containers");
             long dropId = spawnEntity(player, DROP_ACTION_ID, 0);
             Action pickup = createAction(PICK_UP_ACTION_ID, player.waitForEntity(dropId, _ -> true), 0);
             List<WildhearthClient> rivals = LongStream.of(2, 3, 4)
@@ -151,8 +151,10 @@ class SurvivalIT {
                     .hasSize(1);
             assertThat(running.runCommand("undo --rule %d --since 1h --apply".formatted(PICK_UP_ACTION_ID))
                             .assertSuccess())
-                    .contains("entities=1");
-            player.waitForEntity(dropId, _ -> true);
+                    .contains("reverted=1", "entities=0");
+            assertThat(running.queryJson("inspect player 9").required("containers"))
+                    .isEqualTo(inventory);
+            player.waitForEntity(spawnEntity(player, DROP_ACTION_ID, 0), _ -> true);
             assertThat(running.runCommand("audit --entity " + cartId).assertSuccess())
                     .contains("an entity's crossing", "rule_id=" + DEPOSIT_ACTION_ID)
                     .doesNotContain("entity_id=" + dropId);
