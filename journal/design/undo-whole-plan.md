@@ -20,9 +20,9 @@ The property tests had no entities, and checked only totals in a restore.
 - The first check used what remained of each edit. A repeated command then found no violation, and restored an empty mailbox. It now uses the original effects and the earlier commands' results.
 - Skipping only the collections that had been reverted was not enough. One that fails stays pending, which hides its transfer from the first pass and changes who pays.
 - Each round of constraints first previewed the world of its own start. Under play, every round found new edits, so nothing bounded their number. All rounds now use one log position.
-- Offering what an older reversal returns to older edits first, in the order in which the reversals run, seemed more exact. But a withdrawal then lacked the items of its own deposit, and the cart lost 1 or 2 in 3 of 50 seeds. The newest edits get them first again, which leaves one such seed (undo-58).
+- Offering what an older reversal returns to older edits first, in the order in which the reversals run, seemed more exact. But a withdrawal then lacked the items of its own deposit, and the cart lost 1 or 2 in 3 of 50 seeds. The newest edits get them first again, which left one such seed. That one had another cause (undo-58).
 
-**What remains.** If the selected player's own round trip through a cart is selected, both halves are reverted. Except in undo-58, the victims and that player end as without it, but another of the later holders may be the one who pays,
+**What remains.** If the selected player's own round trip through a cart is selected, both halves are reverted. The victims and that player end as without it, but another of the later holders may be the one who pays,
 by 1 or 2 items in the seeds that showed it. Which of several equal items was stolen is a convention anyway, so the test compares the other players' sum in those histories.
 
 **Cost.** An undo that needs the check does the work of at least one further preview. `EntityUndoFaultTest`, whose play has escrows and gifts, needs it in most commands. In one run of its first seed, the previews took about 45% of the time of the undos.

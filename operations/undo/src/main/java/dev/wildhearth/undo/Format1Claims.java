@@ -48,7 +48,7 @@ final class Format1Claims {
 
     /** Returns the first paths from the claim's holding after {@code version} to its source that no other claim has used. */
     private static List<Claim> findPaths(TransferLog log, Claim claim, long version, List<Claim> otherClaims) {
-        var walker = new TransferWalker(log, _ -> false);
+        var walker = new TransferWalker(log, _ -> false, _ -> false);
         for (Claim other : otherClaims) {
             for (Claim.Hop hop : other.path()) {
                 walker.addUsedCount(hop.editId(), hop.sender(), other.count());

@@ -84,7 +84,8 @@ final class ItemTracer {
         this.selection = selection;
         this.edits = edits;
         this.expectsReversals = expectsReversals;
-        walker = new TransferWalker(log, editId -> expectsReversals && edits.containsKey(editId));
+        walker = new TransferWalker(
+                log, editId -> expectsReversals && edits.containsKey(editId), editId -> !edits.containsKey(editId));
     }
 
     /** Adds claims to {@code effects}, which are in execution order and have only those of {@link ReturnedTransfers}. */

@@ -6,6 +6,7 @@ import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Holding;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,12 +28,17 @@ final class TransferWalker {
 
     record TransferKey(EditId editId, Holding holding) {}
 
+    private record Move(Transfer withdrawal, Transfer deposit) {}
+
     private final TransferLog log;
     private final Predicate<EditId> isIgnored;
+    private final Predicate<EditId> allowsRoundTrip;
     private final Map<TransferKey, Long> usedCounts = new HashMap<>();
     private final Map<Holding, NavigableMap<Long, Transfer>> unusedWithdrawals = new HashMap<>();
 
-    TransferWalker(TransferLog log, Predicate<EditId> isIgnored) {
+    /** The walker omits a round trip through a container if both of its edits satisfy {@code allowsRoundTrip}. */
+    TransferWalker(TransferLog log, Predicate<EditId> isIgnored, Predicate<EditId> allowsRoundTrip) {
+        this.allowsRoundTrip = allowsRoundTrip;
         this.log = log;
         this.isIgnored = isIgnored;
     }
@@ -59,8 +65,10 @@ final class TransferWalker {
                 .computeIfAbsent(holder, this::indexWithdrawals)
                 .subMap(version, false, lastVersion, true);
         long remainingCount = count;
+        long roundTripCount = 0;
         while (remainingCount > 0 && !withdrawals.isEmpty()) {
             Transfer withdrawal = withdrawals.sequencedValues().getFirst();
+            roundTripCount += omitRoundTrip(withdrawal) ? 1 : 0;
             long withdrawnCount = useTransfer(withdrawal, remainingCount);
             if (getUnusedCount(withdrawal) == 0) {
                 withdrawals.remove(withdrawal.version());
@@ -70,10 +78,83 @@ final class TransferWalker {
                 followDeposits(withdrawal, withdrawnCount, path, visitor);
             }
         }
+        // This read-ahead keeps the number of the log's batches logarithmic in roundTripCount.
+        withdrawals.values().stream()
+                .limit(roundTripCount)
+                .forEach(withdrawal -> findPlainMove(withdrawal).ifPresent(this::listReturns));
         if (remainingCount > 0) {
             log.requestWithdrawals(holder, lastVersion);
         }
         return count - remainingCount;
+    }
+
+    /**
+     * Uses up the part of {@code withdrawal} that its recipient container returned, and returns whether there is one. To
+     * follow that part would take the container's other items.
+     */
+    private boolean omitRoundTrip(Transfer withdrawal) {
+        Optional<Move> move = findPlainMove(withdrawal);
+        List<Move> returns = move.map(this::listReturns).orElse(List.of());
+        for (Move returnMove : returns) {
+            List<Transfer> transfers =
+                    List.of(withdrawal, move.orElseThrow().deposit(), returnMove.withdrawal(), returnMove.deposit());
+            long count =
+                    transfers.stream().mapToLong(this::getUnusedCount).min().orElseThrow();
+            transfers.forEach(transfer -> useTransfer(transfer, count));
+        }
+        return !returns.isEmpty();
+    }
+
+    /** Returns the recipient container's next withdrawals up to the first that does not go to the sender of {@code move}. */
+    private List<Move> listReturns(Move move) {
+        Transfer deposit = move.deposit();
+        Holding container = deposit.holding();
+        if (container.resourceId().isPlayer()
+                || !log.isComplete(container, deposit.version())
+                || log.isReplaced(deposit)) {
+            return List.of();
+        }
+        Iterator<Transfer> withdrawals = unusedWithdrawals
+                .computeIfAbsent(container, this::indexWithdrawals)
+                .tailMap(deposit.version(), false)
+                .values()
+                .iterator();
+        // The loop does not stop at an unread edit, so the log reads all candidates in one batch.
+        var candidates = new ArrayList<Optional<Move>>();
+        long remainingCount = getUnusedCount(deposit);
+        while (remainingCount > 0 && withdrawals.hasNext()) {
+            Transfer withdrawal = withdrawals.next();
+            if (getUnusedCount(withdrawal) > 0) {
+                remainingCount -= getUnusedCount(withdrawal);
+                candidates.add(findPlainMove(withdrawal)
+                        .filter(next -> next.deposit()
+                                .holding()
+                                .equals(move.withdrawal().holding())));
+            }
+        }
+        if (remainingCount > 0) {
+            log.requestWithdrawals(container, Long.MAX_VALUE);
+        }
+        return candidates.stream()
+                .takeWhile(Optional::isPresent)
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Returns nothing unless {@code withdrawal} has one recipient, which neither paid nor accounts for the items. */
+    private Optional<Move> findPlainMove(Transfer withdrawal) {
+        if (getUnusedCount(withdrawal) == 0 || !allowsRoundTrip.test(withdrawal.editId())) {
+            return Optional.empty();
+        }
+        List<Holding> recipients = log.findRecipients(withdrawal).orElse(List.of());
+        return log.listDeposits(withdrawal.editId()).stream()
+                .filter(deposit -> recipients.equals(List.of(deposit.holding())))
+                .filter(deposit -> {
+                    var hop = new Hop(withdrawal.editId(), withdrawal.holding(), deposit.holding());
+                    return log.isClaimable(hop) && !log.isPurchase(hop);
+                })
+                .findFirst()
+                .map(deposit -> new Move(withdrawal, deposit));
     }
 
     private void followDeposits(Transfer withdrawal, long count, List<Hop> path, Visitor visitor) {

@@ -12,7 +12,6 @@ import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.simulator.ScriptedWorld;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
@@ -71,10 +70,9 @@ class UndoDetourTest {
         }
     }
 
-    /** The thief's own round trip through the cart leaves it with 28 of its 30 gold, and later holders keep the rest. */
+    /** In this seed, a later holder's round trip through the cart is on the path of the followed items. */
     @Test
-    @KnownBug(id = "undo-58", failure = "\"cart type 14\"=28L")
-    void selectedRoundTripLeavesTheCartWhole() {
+    void laterHoldersRoundTripLeavesTheCartWhole() {
         detourChangesNoHoldersResult(Command.UNDO_PLAYER, 33);
     }
 

@@ -76,6 +76,32 @@ class UndoOppositeTransfersTest {
         assertThat(waitCount).isGreaterThan(10);
     }
 
+    /** The holder stores 20 stolen gold in a chest with 30 of others, withdraws some in parts, and gives those away. */
+    @ParameterizedTest
+    @CsvSource({"1, 1, 20", "1, 4, 5", "1, 2, 6", "40, 1, 20"})
+    void takesNoFollowedItemsFromAContainerThatHasReturnedThem(int roundTripCount, int partCount, int partSize) {
+        BlockPosition sharedChest = world.createChest(8, GOLD, 30);
+        world.startSelection();
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        moveItems(THIEF_ID, THIEF_ID, HOLDER_ID, GOLD, 20);
+        for (int roundTripIndex = 0; roundTripIndex < roundTripCount; roundTripIndex++) {
+            world.depositItems(HOLDER_ID, sharedChest, GOLD, 20);
+            for (int partIndex = 0; partIndex < partCount; partIndex++) {
+                world.withdrawItems(HOLDER_ID, sharedChest, GOLD, partSize);
+            }
+        }
+        moveItems(HOLDER_ID, HOLDER_ID, CUSTOMER_ID, GOLD, partCount * partSize);
+
+        world.revertThief();
+
+        assertThat(List.of(
+                        world.countItems(chest, GOLD),
+                        world.countItems(sharedChest, GOLD),
+                        world.countItems(HOLDER_ID, GOLD),
+                        world.countItems(CUSTOMER_ID, GOLD)))
+                .containsExactly(60L, 30L, 0L, 0L);
+    }
+
     @Test
     void revertsATradeWhosePartnerHasMadeAnotherOffer() {
         world.grantItems(CUSTOMER_ID, STONE, 1);
