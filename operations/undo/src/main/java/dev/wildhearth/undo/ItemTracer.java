@@ -350,9 +350,17 @@ final class ItemTracer {
          * items without a payment. A selected player's purchase, and any before it, protects no later holder.
          */
         private boolean includesPurchase(List<Hop> path) {
-            return path.reversed().stream()
+            List<Hop> hops = path.reversed().stream()
                     .takeWhile(hop -> !isSelectedInventory(hop.recipient()))
-                    .anyMatch(hop -> log.isPurchase(hop) || payments.isPaid(hop.sender(), hop.recipient()));
+                    .toList()
+                    .reversed();
+            // A delivery may pass through a drop or another container before it reaches a player.
+            return hops.stream().anyMatch(log::isPurchase)
+                    || hops.stream()
+                            .map(Hop::recipient)
+                            .filter(recipient -> recipient.resourceId().isPlayer())
+                            .limit(1)
+                            .anyMatch(buyer -> payments.isPaid(hops.getFirst().sender(), buyer));
         }
 
         /** A reversal of the consuming edit must not return more than its author then gives up. */

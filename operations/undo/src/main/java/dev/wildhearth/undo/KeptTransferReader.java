@@ -1,22 +1,22 @@
 package dev.wildhearth.undo;
 
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditEffect.ItemChange;
 import dev.wildhearth.world.undo.EditId;
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Reads the plain transfers of edits that are not pending, oldest first and in pages of bounded size. */
+/** Reads the item transfers of edits that are not pending, oldest first and in pages of bounded size. */
 record KeptTransferReader(LaterChanges laterChanges, UndoJournal journal, Set<EditId> pendingIds) {
     private static final int MAX_PAGE_POSITION_COUNT = 100_000;
     private static final int MAX_READ_POSITION_COUNT = 2048;
 
     interface Visitor {
-        /** Returns whether to continue. {@code transfer} is the part of {@code edit} that no undo has reverted. */
-        boolean visitTransfer(RecordedEdit edit, PlainTransfer transfer);
+        /** Returns whether to continue. {@code effect} has the item changes of {@code edit} that no undo has reverted. */
+        boolean visitTransfer(RecordedEdit edit, EditEffect effect);
     }
 
     /** Visits the transfers from {@code startPosition} on with a change to {@code resourceIds} that passes {@code changeFilter}. */
@@ -48,9 +48,7 @@ record KeptTransferReader(LaterChanges laterChanges, UndoJournal journal, Set<Ed
                     editIds.addAll(page.pollFirstEntry().getValue());
                 }
                 for (RecordedEdit edit : history.readRecordedEdits(editIds)) {
-                    Optional<PlainTransfer> transfer =
-                            PlainTransfer.ofEffect(journal.computeKeptEffect(laterChanges.computeEffect(edit)));
-                    if (transfer.isPresent() && !visitor.visitTransfer(edit, transfer.get())) {
+                    if (!visitor.visitTransfer(edit, journal.computeKeptEffect(laterChanges.computeEffect(edit)))) {
                         return;
                     }
                 }

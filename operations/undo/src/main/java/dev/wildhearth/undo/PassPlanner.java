@@ -136,6 +136,7 @@ final class PassPlanner {
         returnedTransfers.readOffsets(
                 keptTransfers,
                 history,
+                createTransferLog(history, startPosition),
                 returnedTransfers.needsEarlierTransfers()
                         ? Math.min(startPosition, findRangeStartPosition(history))
                         : startPosition);
@@ -174,7 +175,7 @@ final class PassPlanner {
                         route.recipient(),
                         log.countItems(route.recipient())))
                 .toList());
-        return transfers.readOffsets(keptTransfers, latestHistory.get(), plan.endPosition() + 1)
+        return transfers.readOffsets(keptTransfers, latestHistory.get(), log, plan.endPosition() + 1)
                 ? Optional.empty()
                 : Optional.of(guards);
     }

@@ -48,10 +48,8 @@ final class SeparatePayments {
                 startPosition.getAsLong(),
                 selection.getPlayerIds().stream().map(ResourceId::ofPlayer).collect(Collectors.toSet()),
                 change -> change.sumAddedCount() > 0,
-                (_, transfer) -> {
-                    if (isPayment(transfer)) {
-                        addKeptPayment(transfer);
-                    }
+                (_, effect) -> {
+                    PlainTransfer.ofEffect(effect).filter(this::isPayment).ifPresent(this::addKeptPayment);
                     return true;
                 });
     }

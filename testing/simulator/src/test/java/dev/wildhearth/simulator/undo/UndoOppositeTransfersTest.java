@@ -7,11 +7,15 @@ import static dev.wildhearth.simulator.ScriptedWorld.STONE;
 import static dev.wildhearth.simulator.ScriptedWorld.THIEF_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.simulator.ScriptedWorld;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.EntityPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
@@ -102,6 +106,128 @@ class UndoOppositeTransfersTest {
                 .containsExactly(60L, 30L, 0L, 0L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 60", "25, 60", "5, 45"})
+    void keptRoundTripOffsetsNoTheft(int returnedCount, long expectedCount) {
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        UndoSelection selection = world.selectPlayer(THIEF_ID).withEndPosition(world.fetchLogPosition());
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.depositItems(THIEF_ID, chest, GOLD, returnedCount);
+
+        world.operator.revertEdits(selection);
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(expectedCount);
+
+        world.revertThief();
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roundTripOutsideTheAreaOffsetsNoTheftFromACart(boolean startsWithDeposit) {
+        BlockPosition outside = ScriptedWorld.createPosition(40);
+        long cartId = new DropActions(world).buildCart(ScriptedWorld.ADMIN_ID, outside);
+        world.saveEdit(
+                ScriptedWorld.ADMIN_ID,
+                transaction -> ScriptedWorld.createItems(
+                        transaction, transaction.getEntity(cartId, outside).getContainer(), GOLD, 30));
+        world.grantItems(THIEF_ID, GOLD, 30);
+        world.startSelection();
+        moveCartItems(cartId, outside, startsWithDeposit);
+        moveCartItems(cartId, outside, !startsWithDeposit);
+        world.saveEdit(
+                ScriptedWorld.ADMIN_ID,
+                transaction -> transaction
+                        .getEntity(cartId, outside)
+                        .teleportTo(EntityPosition.ofBlock(DropActions.POSITION)));
+        moveCartItems(cartId, DropActions.POSITION, false);
+
+        world.operator.revertEdits(world.selectChunk(DropActions.POSITION));
+
+        assertThat(world.countItems(THIEF_ID, GOLD)).isEqualTo(30);
+    }
+
+    /** In another player's container, the stone may be the price of the gold. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repaysNoDepositThatAnUnpricedExchangeHasWithdrawn(boolean hasOtherOwner) {
+        BlockPosition container = ScriptedWorld.createPosition(8);
+        world.saveEdit(
+                ScriptedWorld.OWNER_ID,
+                transaction -> ScriptedWorld.createItems(
+                        transaction,
+                        transaction.createContainer(
+                                container,
+                                new ContainerSpec(
+                                        4, 64, hasOtherOwner ? ScriptedWorld.OWNER_ID : ContainerSpec.NO_OWNER)),
+                        GOLD,
+                        60));
+        world.grantItems(THIEF_ID, STONE, 1);
+        UndoSelection selection = selectDeposit(container);
+        world.saveEdit(THIEF_ID, transaction -> {
+            transaction.getContainer(container).moveItems(ItemStack.of(GOLD, 40), transaction.getActorInventory());
+            transaction.getActorInventory().moveItems(ItemStack.of(STONE, 1), transaction.getContainer(container));
+        });
+
+        world.operator.revertEdits(selection);
+        assertThat(world.countItems(container, GOLD)).isEqualTo(hasOtherOwner ? 20 : 60);
+
+        world.revertThief();
+        assertThat(List.of(world.countItems(container, GOLD), world.countItems(container, STONE)))
+                .containsExactly(60L, 0L);
+    }
+
+    @Test
+    @KnownBug(id = "undo-62", failure = "but was: 20L")
+    void repaysNoDepositThatItsAuthorMovedToAnotherChest() {
+        BlockPosition ownChest = ScriptedWorld.createPosition(8);
+        world.saveEdit(
+                THIEF_ID, transaction -> transaction.createContainer(ownChest, new ContainerSpec(4, 64, THIEF_ID)));
+        UndoSelection selection = selectDeposit(chest);
+        world.saveEdit(
+                THIEF_ID,
+                transaction -> transaction
+                        .getContainer(chest)
+                        .moveItems(ItemStack.of(GOLD, 40), transaction.getContainer(ownChest)));
+
+        world.operator.revertEdits(selection);
+
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    @Test
+    @KnownBug(id = "undo-63", failure = "but was: 9L")
+    void takesNoFollowedItemsThatReturnedAfterAnotherPlayersWithdrawal() {
+        BlockPosition sharedChest = world.createChest(8, GOLD, 30);
+        world.startSelection();
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        moveItems(THIEF_ID, THIEF_ID, HOLDER_ID, GOLD, 20);
+        world.depositItems(HOLDER_ID, sharedChest, GOLD, 20);
+        world.withdrawItems(ScriptedWorld.OWNER_ID, sharedChest, GOLD, 1);
+        world.withdrawItems(HOLDER_ID, sharedChest, GOLD, 20);
+        moveItems(HOLDER_ID, HOLDER_ID, CUSTOMER_ID, GOLD, 20);
+
+        world.revertThief();
+
+        assertThat(world.countItems(sharedChest, GOLD)).isEqualTo(29);
+    }
+
+    @Test
+    void buyerWhoPaidInASeparateEditKeepsGoodsThatWereDropped() {
+        var drops = new DropActions(world);
+        ItemStack goods = ItemStack.of(GOLD, 20);
+        world.grantItems(CUSTOMER_ID, STONE, 5);
+        world.startSelection();
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        moveItems(CUSTOMER_ID, CUSTOMER_ID, THIEF_ID, STONE, 5);
+        drops.pickUpItems(CUSTOMER_ID, drops.dropItems(THIEF_ID, goods), goods);
+
+        world.revertThief();
+        assertThat(world.countItems(CUSTOMER_ID, GOLD)).isEqualTo(20);
+
+        world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(true));
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
     @Test
     void revertsATradeWhosePartnerHasMadeAnotherOffer() {
         world.grantItems(CUSTOMER_ID, STONE, 1);
@@ -164,6 +290,22 @@ class UndoOppositeTransfersTest {
 
         world.operator.revertEdits(world.selectPlayer(THIEF_ID).withTakesFromBuyers(true));
         assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
+    }
+
+    /** Returns a selection that ends with the thief's deposit of 40 gold in {@code container}. */
+    private UndoSelection selectDeposit(BlockPosition container) {
+        world.grantItems(THIEF_ID, GOLD, 40);
+        world.startSelection();
+        world.depositItems(THIEF_ID, container, GOLD, 40);
+        return world.selectPlayer(THIEF_ID).withEndPosition(world.fetchLogPosition());
+    }
+
+    private void moveCartItems(long cartId, BlockPosition position, boolean isDeposit) {
+        world.saveEdit(THIEF_ID, transaction -> {
+            Inventory cart = transaction.getEntity(cartId, position).getContainer();
+            Inventory inventory = transaction.getActorInventory();
+            (isDeposit ? inventory : cart).moveItems(ItemStack.of(GOLD, 30), isDeposit ? cart : inventory);
+        });
     }
 
     private void moveItems(long authorId, long senderId, long recipientId, int type, int count) {
