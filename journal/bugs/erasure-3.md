@@ -11,3 +11,4 @@ An entity's value whose write has expired counts as erased if any erasure follow
 **Cost.** Once a player has been erased, an undo that restores such values scans their resources' whole trail. A machine that an erased player configured or removed is no longer restored.
 
 **Tests.** `ErasureTest.restoresNoRemovedEntityWithThePlayersData` and `restoresNoMachineThatThePlayerConfigured`.
+`storesNoOldConfigurationOfAMachineThatAnEraseRuleRemoves` and `WithheldValuesTest` cover the other two switches.

@@ -32,4 +32,4 @@ The gross count failed as a measure: a holder who gave stolen items back to the 
 
 **Cost.** A script that applies an undo without a preview must repeat the command if items are followed to another player.
 
-**Tests.** `UndoConfirmationTest.stopsBeforeTakingMoreThanThePreviewShowed` and `needsNoPreviewToTakeWhatTheUndoItselfReturnsToAHolder`.
+**Tests.** `UndoConfirmationTest.stopsBeforeTakingMoreThanThePreviewShowed` and `needsNoPreviewToTakeWhatTheUndoItselfReturnsToAHolder`. `UndoIT` runs `--apply` without a stored preview.

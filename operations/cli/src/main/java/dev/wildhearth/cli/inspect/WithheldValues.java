@@ -76,21 +76,22 @@ final class WithheldValues implements AuditScan.Listener {
     /** The log position of the last erasure that wrote a key. */
     private final Map<DataKey, Long> erasurePositions = new HashMap<>();
 
-    private WithheldValues(ErasedPlayers erasedPlayers) {
+    /** The values are complete once {@link #onRecord} has received the trail of the resources of {@code shownDeltas}. */
+    WithheldValues(ErasedPlayers erasedPlayers, List<ResourceDelta> shownDeltas) {
         this.erasedPlayers = erasedPlayers;
+        if (!erasedPlayers.playerIds().isEmpty()) {
+            for (ResourceDelta delta : shownDeltas) {
+                streamWithInverses(delta)
+                        .flatMap(ValueReader.of(delta)::streamValues)
+                        .forEach(shownValues::add);
+            }
+        }
     }
 
     /** If a player was erased, it reads the whole trail of those resources and entities of {@code shownDeltas} whose data changed. */
     static WithheldValues findValues(
             AdminSession session, ErasedPlayers erasedPlayers, List<ResourceDelta> shownDeltas) {
-        var values = new WithheldValues(erasedPlayers);
-        if (!erasedPlayers.playerIds().isEmpty()) {
-            for (ResourceDelta delta : shownDeltas) {
-                streamWithInverses(delta)
-                        .flatMap(ValueReader.of(delta)::streamValues)
-                        .forEach(values.shownValues::add);
-            }
-        }
+        var values = new WithheldValues(erasedPlayers, shownDeltas);
         Set<ResourceId> resourceIds = values.shownValues.stream()
                 .map(value -> value.key().resourceId())
                 .collect(Collectors.toSet());

@@ -19,7 +19,10 @@ import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.edit.BanClient;
 import dev.wildhearth.cluster.edit.ErasureClient;
+import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.simulator.ScriptedWorld;
@@ -301,6 +304,32 @@ class ErasureTest {
         assertThat(report.conflicts()).map(UndoReport.ConflictTotal::kind).containsExactly(Conflict.Kind.PLAYER_ERASED);
         assertThat(((Chunk) world.operator.readResource(position.getChunkId())).getMachines())
                 .isEmpty();
+    }
+
+    @Test
+    void storesNoOldConfigurationOfAMachineThatAnEraseRuleRemoves() {
+        BlockPosition position = ScriptedWorld.createPosition(2);
+        world.saveEdit(
+                HOLDER_ID,
+                transaction -> transaction.setMachine(position, ScriptedWorld.createPump(position, position)));
+        furtherEraseRule = transaction -> transaction.removeMachine(position);
+
+        erasePlayer();
+
+        var deltas = new ArrayList<ResourceDelta>();
+        awaitResult(new StoreAdminClient(admin, SimulationSettings.DEFAULTS.world(), new PartitionViewClient(admin))
+                .scanAuditTrail(
+                        AuditQuery.ofPositions(0, world.fetchLogPosition()),
+                        (_, record) -> deltas.addAll(record.decodeDeltas())));
+        assertThat(deltas.stream()
+                        .filter(delta -> delta.cause().isErasure())
+                        .flatMap(delta -> delta.decodeInverses().stream())
+                        .filter(Mutation.SetMachine.class::isInstance)
+                        .map(inverse -> ((Mutation.SetMachine) inverse)
+                                .machine()
+                                .orElseThrow()
+                                .configuration()))
+                .containsExactly(new byte[0]);
     }
 
     @ParameterizedTest

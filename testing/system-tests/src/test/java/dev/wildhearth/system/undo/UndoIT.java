@@ -97,6 +97,7 @@ class UndoIT {
                     .assertSuccess();
             assertThat(readWall(cluster)).containsExactly(PLANKS, BRICKS, 0, 0);
             assertSecondConfirmation(cluster, builder);
+            assertNoDebitWithoutPreview(cluster, builder);
             assertThat(cluster.runCommand("undo --abort").assertSuccess()).contains("resumed_resource_count=0");
             cluster.runCommand("undo --abort --player 2").assertFailure("takes no selection");
             cluster.runCommand("undo --player 2").assertFailure("needs --since");
@@ -128,6 +129,25 @@ class UndoIT {
         cluster.runCommand(command + " --apply").assertFailure("player_ids=[1]");
 
         assertThat(cluster.runCommand(command + " --apply").assertSuccess())
+                .contains("reverted=2 (by earlier commands: 0) skipped=0", "Other players who lose items: [1]");
+    }
+
+    /** Like {@link #assertSecondConfirmation}, for player 4 and without a stored preview. */
+    private static void assertNoDebitWithoutPreview(RunningCluster cluster, WildhearthClient builder) {
+        String command = "undo --player 4 --since-position 0 --apply";
+        Items stone = Actions.createItems(STONE, 16);
+        saveEdits(
+                cluster.connectPlayer(cluster.issueToken(4)),
+                List.of(
+                        Actions.exchangeItems(TOWN_CHEST, null, stone),
+                        Actions.exchangeItems(GRIEFER_CHEST, stone, null)));
+        saveEdits(builder, List.of(Actions.exchangeItems(GRIEFER_CHEST, null, stone)));
+        JsonNode expectedContainers = cluster.queryJson("inspect player 1").required("containers");
+
+        cluster.runCommand(command).assertFailure("player_ids=[1]");
+
+        assertThat(cluster.queryJson("inspect player 1").required("containers")).isEqualTo(expectedContainers);
+        assertThat(cluster.runCommand(command).assertSuccess())
                 .contains("reverted=2 (by earlier commands: 0) skipped=0", "Other players who lose items: [1]");
     }
 
