@@ -7,15 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.simulator.ScriptedWorld;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UnconfirmedPlayersException;
 import dev.wildhearth.undo.Undo;
 import dev.wildhearth.undo.UndoConfirmation;
+import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,32 @@ class UndoConfirmationTest {
                 world.selectPlayer(THIEF_ID), UndoConfirmation.WITHOUT_PREVIEW, _ -> {});
 
         assertThat(world.countItems(chest, GOLD)).isEqualTo(16);
+    }
+
+    /** The first step returns the gold to the holder, and the step that takes it again follows the interruption. */
+    @Test
+    @KnownBug(id = "undo-66", failure = "the first preview allows the remainder")
+    void needsNoNewConfirmationAfterAnInterruption() {
+        Undo undo = world.operator.undo;
+        UndoSelection selection = world.selectPlayer(THIEF_ID);
+        world.giveGold(THIEF_ID, HOLDER_ID, 16);
+        for (int index = 0; index < 130; index++) {
+            String key = "note/" + index;
+            world.saveEdit(
+                    THIEF_ID, transaction -> transaction.getPlayerData(THIEF_ID).setValue(key, new byte[1]));
+        }
+        world.giveGold(HOLDER_ID, THIEF_ID, 16);
+        UndoConfirmation confirmation = UndoConfirmation.ofPreview(undo.previewEdits(selection, _ -> {}));
+        assertThatThrownBy(() -> undo.revertConfirmedEdits(selection, confirmation, progress -> {
+                    if (progress.phase() == UndoProgress.Phase.REVERTING && world.countItems(HOLDER_ID, GOLD) > 0) {
+                        throw new CancellationException();
+                    }
+                }))
+                .isInstanceOf(CancellationException.class);
+
+        assertThat(confirmation.allowsReport(undo.previewEdits(selection, _ -> {})))
+                .as("the first preview allows the remainder")
+                .isTrue();
     }
 
     @Test

@@ -229,6 +229,58 @@ class UndoOppositeTransfersTest {
     }
 
     @Test
+    @KnownBug(id = "undo-64", failure = "the buyer's goods and price")
+    void buyerWhoPaidThroughAChestKeepsTheGoodsUnlessRepaid() {
+        BlockPosition sharedChest = world.createChest(8, STONE, 0);
+        world.grantItems(CUSTOMER_ID, STONE, 5);
+        world.startSelection();
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.depositItems(CUSTOMER_ID, sharedChest, STONE, 5);
+        world.withdrawItems(THIEF_ID, sharedChest, STONE, 5);
+        moveItems(CUSTOMER_ID, THIEF_ID, CUSTOMER_ID, GOLD, 20);
+
+        world.revertThief();
+
+        assertThat(List.of(world.countItems(CUSTOMER_ID, GOLD), world.countItems(CUSTOMER_ID, STONE)))
+                .as("the buyer's goods and price")
+                .isIn(List.of(20L, 0L), List.of(0L, 5L));
+    }
+
+    /** The thief buys 10 stone for 50 stolen gold and resells 4. The seller has withdrawn the price from the shop. */
+    @Test
+    @KnownBug(id = "undo-65", failure = "the seller's worth in gold")
+    void sellerKeepsNotBothThePriceAndTheReturnedGoods() {
+        BlockPosition shop = ScriptedWorld.createPosition(8);
+        world.saveEdit(
+                HOLDER_ID,
+                transaction -> ScriptedWorld.createItems(
+                        transaction,
+                        transaction.createContainer(shop, new ContainerSpec(4, 64, HOLDER_ID)),
+                        STONE,
+                        10));
+        world.grantItems(CUSTOMER_ID, ScriptedWorld.STEEL, 1);
+        world.startSelection();
+        world.withdrawItems(THIEF_ID, chest, GOLD, 50);
+        world.saveEdit(THIEF_ID, transaction -> {
+            transaction.getActorInventory().moveItems(ItemStack.of(GOLD, 50), transaction.getContainer(shop));
+            transaction.getContainer(shop).moveItems(ItemStack.of(STONE, 10), transaction.getActorInventory());
+        });
+        world.withdrawItems(HOLDER_ID, shop, GOLD, 50);
+        world.saveEdit(CUSTOMER_ID, transaction -> {
+            transaction.getInventory(THIEF_ID).moveItems(ItemStack.of(STONE, 4), transaction.getActorInventory());
+            transaction
+                    .getActorInventory()
+                    .moveItems(ItemStack.of(ScriptedWorld.STEEL, 1), transaction.getInventory(THIEF_ID));
+        });
+
+        world.revertThief();
+
+        assertThat(world.countItems(HOLDER_ID, GOLD) + 5 * world.countItems(shop, STONE))
+                .as("the seller's worth in gold")
+                .isEqualTo(50);
+    }
+
+    @Test
     void revertsATradeWhosePartnerHasMadeAnotherOffer() {
         world.grantItems(CUSTOMER_ID, STONE, 1);
         world.withdrawItems(THIEF_ID, chest, GOLD, 30);
