@@ -10,5 +10,8 @@ They counted as unconfirmed output, so snapshots never had a free window.
 
 **Cost.** On a link that cannot carry them, messages arrive late, and those beyond the queue are dropped. A burst of entity changes that exceeds the window takes several frames.
 
+**A gap, found by the fix's tester.** Each compaction of the queue moved the departures to its end, so removed entities stayed visible for as long as others filled the link.
+They now keep their index (`removesEntityWhileMovingEntitiesFillLink`).
+
 **Tests.** `SlowLinkOutputTest.pacesFirstLoadOfEntities`, `pacesMovingEntities`, `pacesChangesThatOthersMakeToRecord` and `pacesGameMessages`.
 `hidesNoEntityWhoseArrivalWaitsForLink` covers a crossing whose halves are in different frames.

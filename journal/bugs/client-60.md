@@ -9,4 +9,7 @@ because programs may read the inventory as soon as they are connected. The conte
 
 **Cost.** Such a record arrives one flush later, behind the nearest chunks. Replies still wait while it is on the link.
 
-**Test.** `SlowLinkOutputTest.welcomesPlayerBeforeLargeRecord`.
+**A gap, found by the fix's tester.** The snapshot on its way counted as a backlog. Each change of the record meanwhile was therefore dropped and replaced by another snapshot,
+so no chunk ever loaded. It now counts as a queued snapshot, like those of chunks.
+
+**Tests.** `SlowLinkOutputTest.welcomesPlayerBeforeLargeRecord` and `sendsLargeRecordOnceWhileItChanges`.

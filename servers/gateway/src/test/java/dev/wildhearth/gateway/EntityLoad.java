@@ -95,6 +95,17 @@ final class EntityLoad {
         fixture.log.commit(target.getChunkId(), arrivals.toArray(Mutation[]::new));
     }
 
+    /** Removes the entities of the last chunk, in which none moves from then on. */
+    void removeLastEntities() {
+        BlockPosition origin = origins.removeLast();
+        var removals = new Mutation[entitiesPerChunk];
+        for (int index = 0; index < entitiesPerChunk; index++) {
+            motions.remove(1L + (long) origins.size() * entitiesPerChunk + index);
+            removals[index] = new Mutation.SetEntity(EntityTable.FIRST_KEY + index, Optional.empty());
+        }
+        fixture.log.commit(origin.getChunkId(), removals);
+    }
+
     private static void activateEntities(NodeContext node) {
         try {
             node.network().getClusterVersion().prepareVersion(EntityState.CLUSTER_VERSION);

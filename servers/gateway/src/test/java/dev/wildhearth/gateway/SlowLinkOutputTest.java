@@ -48,6 +48,40 @@ class SlowLinkOutputTest {
     }
 
     @Test
+    void sendsLargeRecordOnceWhileItChanges() {
+        fixture.log.commit(PLAYER_ID, new Mutation.SetCustomData("client/map", new byte[400_000]));
+        player.logIn(SETTINGS.withSilenceTimeout(Duration.ofMinutes(1)));
+
+        for (byte value = 0; value < 40; value++) {
+            fixture.log.commit(PLAYER_ID, new Mutation.SetCustomData("client/offer", new byte[] {value}));
+            fixture.runMillis(1000);
+        }
+
+        assertThat(player.view.received.getPlayerUpdatesList().stream()
+                        .filter(update -> update.getIsSnapshot())
+                        .count())
+                .as("snapshots of the record")
+                .isOne();
+        assertThat(player.view.chunks).hasSize(VIEW_CHUNK_COUNT);
+    }
+
+    @Test
+    void removesEntityWhileMovingEntitiesFillLink() {
+        var load = new EntityLoad(fixture, 2, 120);
+        player.logIn(SETTINGS, entities);
+        fixture.runMillis(30_000);
+        player.link.bytesPerSecond = BYTES_PER_SECOND / 4;
+        load.startMoving();
+        fixture.runMillis(5000);
+        assertThat(entities.getEntities()).hasSize(load.motions.size());
+
+        load.removeLastEntities();
+        fixture.runMillis(40_000);
+
+        assertThat(entities.getEntities().size()).isEqualTo(load.motions.size());
+    }
+
+    @Test
     void pacesFirstLoadOfEntities() {
         var load = new EntityLoad(fixture, 3, 50);
         player.logIn(SETTINGS, entities).startEditing();

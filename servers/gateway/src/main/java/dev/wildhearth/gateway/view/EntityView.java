@@ -238,22 +238,31 @@ final class EntityView implements ChunkEntities.Listener {
 
     /**
      * Bounds the queue of a slow link. Each current version takes the index of its entity's oldest change, so that frequent
-     * changes starve no entity. Of the outdated versions, it needs only those that the client has and that have left.
+     * changes starve no entity. Of the outdated versions, it needs only those that the client has and that have left,
+     * which keep their index too.
      */
     private void compactChanges() {
         for (int index = 0; index < changeCount; index++) {
-            changes[index] = requireNonNull(changes[index]).getLatestVersion();
+            PublicEntity latest = requireNonNull(changes[index]).getLatestVersion();
+            PublicEntity shown = latest.isCurrent() ? null : shownEntities.get(latest.id());
+            changes[index] = shown != null && isDepartureDue(shown) ? shown : latest;
         }
         var keptEntities = new HashSet<PublicEntity>();
-        removeChanges(entity -> !entity.isCurrent() || !keptEntities.add(entity));
+        removeChanges(entity -> !(entity.isCurrent() || isDepartureDue(entity)) || !keptEntities.add(entity));
         for (PublicEntity shown : shownEntities.values()) {
-            if (!shown.isInItsChunk() && !transits.containsKey(shown.id())) {
+            if (isDepartureDue(shown) && keptEntities.add(shown)) {
                 addChange(shown);
             }
         }
         if (2 * changeCount > changes.length) {
             changes = Arrays.copyOf(changes, 2 * changes.length);
         }
+    }
+
+    private boolean isDepartureDue(PublicEntity entity) {
+        return !entity.isInItsChunk()
+                && entity.equals(shownEntities.get(entity.id()))
+                && !transits.containsKey(entity.id());
     }
 
     /** The entities of a released chunk are in transit, because they may have just moved to one that stays. */

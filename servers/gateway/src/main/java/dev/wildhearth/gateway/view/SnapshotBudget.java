@@ -135,11 +135,16 @@ final class SnapshotBudget {
         return isCongested;
     }
 
+    /** Keeps a snapshot from counting as a backlog, which would drop the changes behind it and cause another snapshot. */
+    void recordQueuedSnapshot(int byteCount) {
+        queuedSnapshotBytes += byteCount;
+    }
+
     void consume(int byteCount) {
         remainingBytes -= byteCount;
         remainingLinkBytes -= byteCount;
         wasLinkLimiting |= remainingLinkBytes <= 0;
-        queuedSnapshotBytes += byteCount;
+        recordQueuedSnapshot(byteCount);
         chargeBucket(shared.total(), byteCount);
         if (chargedBucket != null) {
             chargeBucket(shared.bulkReserve(), byteCount);

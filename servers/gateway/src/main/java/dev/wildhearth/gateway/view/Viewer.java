@@ -242,7 +242,9 @@ public final class Viewer {
                 && allowance.hasRemaining()
                 && service.getSequencer().isSettled(player.resourceId, player.settlePosition)) {
             needsPlayerSnapshot = false;
-            allowance.chargeBytes(player.writeSnapshot(frame));
+            int snapshotBytes = player.writeSnapshot(frame);
+            allowance.chargeBytes(snapshotBytes);
+            budget.recordQueuedSnapshot(snapshotBytes);
             statuses.recordInventorySnapshot();
             playerReader.subscribe(player.log);
         }
