@@ -76,6 +76,8 @@ final class TransferLog {
     private final Map<EditId, Set<ResourceId>> spawnedCarrierIds = new HashMap<>();
     private final Map<EditId, Set<ResourceId>> removedCarrierIds = new HashMap<>();
 
+    private final SessionStorage sessionStorage;
+
     private final Set<Holding> unreadHoldings = new HashSet<>();
     private final Set<EditId> unreadEditIds = new HashSet<>();
     private final Set<ResourceId> unreadResourceIds = new TreeSet<>();
@@ -93,6 +95,7 @@ final class TransferLog {
         this.target = target;
         this.selection = selection;
         this.startPosition = startPosition;
+        sessionStorage = new SessionStorage(selection.getPlayerIds());
     }
 
     /** Repeats {@code computation} until it asks for nothing unread, which the other methods report as absent. */
@@ -199,7 +202,9 @@ final class TransferLog {
     /** Returns false if a rule may account for the items that {@code hop} deposited, as in an escrow or a bank. */
     boolean isClaimable(Hop hop) {
         ResourceId resourceId = hop.recipient().resourceId();
-        if (resourceId.isPlayer() || (isInWorld(resourceId) && !dataWriterIds.contains(hop.editId()))) {
+        if (resourceId.isPlayer()
+                || (isInWorld(resourceId) && !dataWriterIds.contains(hop.editId()))
+                || isSessionDeposit(hop)) {
             return true;
         }
         Container drop = isDrop(hop) && !isPurchase(hop) ? findContainer(hop.recipient()) : null;
@@ -211,6 +216,9 @@ final class TransferLog {
      * is worth, so a write of any counts as a payment. Containers that are public or have one owner do not pay each other.
      */
     boolean isPurchase(Hop hop) {
+        if (isSessionDeposit(hop)) {
+            return false;
+        }
         if (paysWithData(hop)
                 || excludesHolding(spawnedCarrierIds.get(hop.editId()), hop.recipient())
                 || excludesHolding(removedCarrierIds.get(hop.editId()), hop.sender())) {
@@ -229,6 +237,21 @@ final class TransferLog {
                                 .distinct()
                                 .count()
                         > 1;
+    }
+
+    /** Returns whether a selected player's login or logout rule only stored the items of {@code hop} for that player. */
+    private boolean isSessionDeposit(Hop hop) {
+        Holding holding = hop.recipient();
+        if (!sessionStorage.isSessionEdit(hop.editId())
+                || holding.resourceId().isPlayer()
+                || !requireNonNull(slotTotalsByEdit.get(hop.editId()))
+                        .listPayers(hop.sender())
+                        .isEmpty()) {
+            return false;
+        }
+        // The holding's changes are read with its withdrawals.
+        var _ = listWithdrawals(holding);
+        return sessionStorage.isExclusive(holding, findContainer(holding), countItems(holding));
     }
 
     /** A death writes the player's health and the attacker's data, but nobody pays for the loot with those. */
@@ -287,6 +310,7 @@ final class TransferLog {
 
     private void readWithdrawals() {
         for (Holding holding : unreadHoldings) {
+            sessionStorage.resetHolding(holding);
             if (withdrawalsByHolding.put(holding, new ArrayList<>()) != null) {
                 maxWithdrawalCounts.put(holding, 8 * getMaxWithdrawalCount(holding));
             }
@@ -302,6 +326,9 @@ final class TransferLog {
     private void addWithdrawals(EditId editId, ResourceDelta delta) {
         importedBoxes.addDelta(delta);
         DeltaEffects.forEachItemChange(delta, (holding, addedCount) -> {
+            if (unreadHoldings.contains(holding)) {
+                sessionStorage.addItemChange(delta.cause(), holding, addedCount);
+            }
             if (addedCount < 0 && unreadHoldings.contains(holding)) {
                 List<Transfer> withdrawals = requireNonNull(withdrawalsByHolding.get(holding));
                 if (withdrawals.size() < getMaxWithdrawalCount(holding)) {
@@ -349,6 +376,7 @@ final class TransferLog {
             }
         });
         requireNonNull(slotTotalsByEdit.get(editId)).addDelta(delta);
+        sessionStorage.addEditDelta(editId, delta);
         if (writesData(delta)) {
             dataWriterIds.add(editId);
         }

@@ -178,9 +178,13 @@ public record UndoSelection(
      */
     boolean keepsSessionEdit(RecordedEdit edit) {
         return query.filter().ruleIds().isEmpty()
-                && edit.getCause().isMachineStep()
-                && edit.deltas().values().stream()
-                        .flatMap(delta -> delta.mutations().stream())
+                && edit.deltas().values().stream().anyMatch(UndoSelection::marksSessionEdit);
+    }
+
+    /** Returns whether {@code delta} is the change of the player's record in a login or logout rule's edit. */
+    static boolean marksSessionEdit(ResourceDelta delta) {
+        return delta.cause().isMachineStep()
+                && delta.mutations().stream()
                         .anyMatch(mutation -> mutation instanceof Mutation.SetTravelOrigin
                                 || (mutation instanceof Mutation.SetCustomData set
                                         && set.key().equals(PlayerRecord.SESSION_KEY)));
