@@ -13,6 +13,6 @@ Found by an independent, model-run tester. A logout rule moved the inventory to 
 **Cost.** The rule's data stays. A login rule that demands a recorded count from the thief's own vault fails, and is skipped.
 
 **Still open.** Items stay with the thief if the container also has earlier or other players' items of that kind, or if the rule destroyed them and recorded them in data.
-The report lists them as `ITEMS_MISSING`. `undo --player P --rule LOGOUT_RULE --rule ACTION` reverts both edits.
+The report lists them as `ITEMS_MISSING`, and names the kept edit and its rule. `undo --player P --rule LOGOUT_RULE --rule ACTION` reverts both edits.
 
 **Tests.** `UndoSessionStorageTest`; its `returnsLootFromSharedRecord` is a `@KnownBug`.

@@ -8,6 +8,7 @@ import dev.wildhearth.world.undo.EditId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Reads the edits of a selection from the audit trail. */
@@ -23,12 +24,12 @@ final class EditFinder {
         this.selection = selection;
     }
 
-    /** Returns the edits in execution order. */
-    static List<RecordedEdit> findEdits(History history, UndoSelection selection) {
-        return new EditFinder(history, selection).readEdits();
+    /** Returns the edits in execution order. {@code onKeptEdit} gets those of {@link UndoSelection#keepsSessionEdit} instead. */
+    static List<RecordedEdit> findEdits(History history, UndoSelection selection, Consumer<RecordedEdit> onKeptEdit) {
+        return new EditFinder(history, selection).readEdits(onKeptEdit);
     }
 
-    private List<RecordedEdit> readEdits() {
+    private List<RecordedEdit> readEdits(Consumer<RecordedEdit> onKeptEdit) {
         AuditQuery query = selection.query();
         var scan = new CheckedScan(
                 history.clients(),
@@ -48,6 +49,7 @@ final class EditFinder {
                 query.filter().withRectangle(null).withResources(List.of()),
                 UndoProgress.Phase.SEARCHING,
                 this::addDelta);
+        edits.values().stream().filter(selection::keepsSessionEdit).forEach(onKeptEdit);
         edits.values().removeIf(selection::keepsSessionEdit);
         edits.values().stream().filter(RecordedEdit::hasAllDeltas).forEach(RecordedEdit::separateEntities);
         edits.values().removeIf(edit -> edit.deltas().values().stream().noneMatch(this::hasRevertedMutation));

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param newRecoveries those of them that this command takes
  * @param purchases the missing items that this command did not take, by the holder that paid for them
  * @param conflicts what was not reverted, by kind and location
+ * @param keptSessionEdits the kept edits of login and logout rules that took missing items from an inventory
  * @param stoppedMachines the locations of the machines that stay stopped until a rule sets them again
  * @param pausedResourceCount the resources that an unfinished command still pauses; for a preview, at its start
  * @param trimmedUntil the time up to which the audit trail may lack selected or later edits; null if it lacks none
@@ -54,10 +55,14 @@ public record UndoReport(
         List<Recovery> newRecoveries,
         List<Recovery> purchases,
         List<ConflictTotal> conflicts,
+        List<KeptSessionEdit> keptSessionEdits,
         List<String> stoppedMachines,
         long pausedResourceCount,
         @Nullable String trimmedUntil) {
     public record Debit(long playerId, int itemType, long itemCount) {}
+
+    /** {@code position} is the edit's log position. */
+    public record KeptSessionEdit(int ruleId, long position) {}
 
     /** Items that were followed to {@code location}. */
     public record Recovery(String location, int itemType, long uniqueId, long itemCount) {}
@@ -74,6 +79,7 @@ public record UndoReport(
             List<Long> debitedPlayerIds,
             List<Debit> debits,
             List<Claim> purchases,
+            List<KeptSessionEdit> keptSessionEdits,
             List<Location> stoppedMachines,
             long pausedResourceCount,
             Optional<Long> trimmedUntilMillis,
@@ -113,6 +119,7 @@ public record UndoReport(
                 sumRecoveries(newReversals, erasedPlayers),
                 sumClaims(purchases.stream(), erasedPlayers),
                 conflicts,
+                keptSessionEdits,
                 stoppedMachines.stream().map(Location::toString).toList(),
                 pausedResourceCount,
                 trimmedUntilMillis

@@ -65,6 +65,7 @@ final class UndoRun {
     private final ErasedPlayers erasedPlayers;
 
     private final HolderDebits debits = new HolderDebits();
+    private final KeptSessionEdits keptSessionEdits = new KeptSessionEdits();
 
     /** The selected edits, in execution order. */
     private final List<RecordedEdit> edits = new ArrayList<>();
@@ -147,7 +148,7 @@ final class UndoRun {
     }
 
     private void runPasses() {
-        edits.addAll(EditFinder.findEdits(history, selection));
+        edits.addAll(EditFinder.findEdits(history, selection, keptSessionEdits::addEdit));
         new TimeBoundaries(history, selection.query()).requireConsistentClocks();
         edits.removeIf(edit -> edit.id().position() > selection.query().endPosition()
                 && !edit.getCause().isMachineStep());
@@ -199,6 +200,7 @@ final class UndoRun {
                         .filter(reversal -> !reversal.conflicts().isEmpty())
                         .flatMap(reversal -> purchases.getOrDefault(reversal.editId(), List.of()).stream())
                         .toList(),
+                keptSessionEdits.listConflictingEdits(reversals.values()),
                 listStoppedMachines(),
                 steps.getPausedResourceCount(),
                 trimmedUntilMillis,
@@ -458,7 +460,7 @@ final class UndoRun {
     private List<RecordedEdit> findLastMachineSteps() {
         UndoSelection laterEdits = selection.withAfterPosition(history.endPosition());
         extendHistory();
-        return EditFinder.findEdits(history, laterEdits).stream()
+        return EditFinder.findEdits(history, laterEdits, _ -> {}).stream()
                 .filter(edit -> edit.getCause().isMachineStep())
                 .toList();
     }

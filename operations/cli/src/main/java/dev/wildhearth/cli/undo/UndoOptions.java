@@ -202,6 +202,11 @@ final class UndoOptions {
                 conflict -> conflict.kind() + " " + conflict.location()
                         + describeItems(conflict.itemType(), conflict.uniqueId(), conflict.itemCount()));
         printSection(
+                "Kept edits of login and logout rules that may have the missing items; --rule selects them",
+                report.keptSessionEdits(),
+                output,
+                edit -> "rule_id=" + edit.ruleId() + " position=" + edit.position());
+        printSection(
                 "Machines stopped until they are set up again", report.stoppedMachines(), output, Function.identity());
         if (report.trimmedUntil() != null) {
             output.printf("Incomplete: the audit trail may lack relevant edits up to %s.%n", report.trimmedUntil());

@@ -11,6 +11,7 @@ import dev.wildhearth.simulator.TestCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.testing.KnownBug;
+import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
@@ -30,6 +31,7 @@ class UndoSessionStorageTest {
     private static final int CREATE_ID = 3000;
     private static final int FILL_ID = 3001;
     private static final int STEAL_ID = 3002;
+    private static final int LOGOUT_ID = 3004;
     private static final int LOOT_COUNT = 10;
     private static final int OWN_COUNT = 5;
     private static final String COUNT_KEY = "stored_count";
@@ -58,7 +60,7 @@ class UndoSessionStorageTest {
     void returnsStoredLootOnce(Storage newStorage, int laterSessionCount) {
         stealAndLogOut(newStorage, laterSessionCount);
 
-        undoThief();
+        assertThat(undoThief().keptSessionEdits()).isEmpty();
         undoThief();
 
         assertThat(countStones(CHEST.getChunkId())).isEqualTo(LOOT_COUNT);
@@ -70,8 +72,11 @@ class UndoSessionStorageTest {
     void takesNoDepositOfAnotherPlayer() {
         stealAndLogOut(Storage.SHARED_RECORD_WITH_COUNT, 0);
 
-        undoThief();
+        UndoReport report = undoThief();
 
+        assertThat(report.keptSessionEdits())
+                .extracting(UndoReport.KeptSessionEdit::ruleId)
+                .containsExactly(LOGOUT_ID);
         assertThat(countStones(CHEST.getChunkId()) + logInAndCountStones(THIEF_ID))
                 .isEqualTo(LOOT_COUNT + OWN_COUNT);
         assertThat(logInAndCountStones(OTHER_ID)).isEqualTo(OWN_COUNT);
@@ -133,7 +138,7 @@ class UndoSessionStorageTest {
                     transaction.getActorInventory(),
                     storage == Storage.RECORD ? count : Math.min(count, storedCount));
         });
-        registry.addLogoutRule(3004, transaction -> {
+        registry.addLogoutRule(LOGOUT_ID, transaction -> {
             int count = (int) transaction.getActorInventory().countItems(STONE);
             moveStones(transaction.getActorInventory(), getVault(transaction), count);
             if (storage != Storage.RECORD) {
@@ -166,8 +171,8 @@ class UndoSessionStorageTest {
         cluster.runMillis(1000);
     }
 
-    private void undoThief() {
-        operator.revertEdits(UndoSelection.ofPlayers(List.of(THIEF_ID)));
+    private UndoReport undoThief() {
+        return operator.revertEdits(UndoSelection.ofPlayers(List.of(THIEF_ID)));
     }
 
     private long logInAndCountStones(long playerId) {
